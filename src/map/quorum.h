@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 
 #include "map/ballot.h"
@@ -22,6 +21,8 @@ struct ReplicaResponse {
   bool is_salvaged = false;
   /// The disk can be an outdated copy, so it stands for no member that has not answered.
   bool is_relocated = false;
+  /// The replica is a new member that has stored every write since its join.
+  bool is_joining = false;
   /// These are as in ReplicaStatus.
   Generation generation = Generation::none;
   Generation recorded_generation = Generation::none;
@@ -38,6 +39,7 @@ class Quorum {
   /// `entry` must outlive this object.
   explicit Quorum(const ExtentEntry& entry) : entry_(entry) {}
 
+  const ExtentEntry& get_entry() const { return entry_; }
   void record_answer(const ReplicaResponse& answer);
   const ReplicaResponse* find_answer(DiskId disk) const;
   Version get_highest_version() const;
@@ -60,20 +62,6 @@ class Quorum {
   std::optional<Version> get_read_floor() const;
   /// True if three verified members of `current` answered, so that no answer can lower the floor.
   bool has_lowest_read_floor() const;
-  /// True if a majority of `current` holds `version`, or a later write of its writer. No ballot can
-  /// then discard it.
-  bool is_agreed(Version version) const;
-  /// True if `target` may copy `version` although its generation is fenced.
-  bool permits_fenced_copy(DiskId target, Version version) const;
-  /// True if `disk` is salvaged, and the other members show that its version was never saved. It
-  /// can then come from a freed slot.
-  bool is_disproved(DiskId disk) const;
-  /// True if only salvaged members have the version of `disk`, and it can be either a saved one or
-  /// one of a former membership, which a takeover has discarded.
-  bool is_ambiguous(DiskId disk) const;
-  /// Returns the lowest version whose contents a ballot may have. Precondition:
-  /// `has_read_quorum()`.
-  Version get_proposal_floor() const;
   bool has_all_answers() const;
   /// True if the saving set and two of `current` have accepted `ballot`.
   bool is_decided(Version ballot) const;
@@ -85,26 +73,6 @@ class Quorum {
   /// True if a read may return `version`, which is at or above a read floor. The reader must have
   /// known `is_known_saved` before it sent its requests.
   bool permits_read(Version version, bool is_known_saved) const;
-
-  /// Returns what the map records about a disk.
-  using PresenceLookup = std::function<DiskPresence(DiskId)>;
-
-  /// True if the members that answered hold every saved version and are enough to fence the earlier
-  /// epochs. They also hold every visible version, unless `find_awaited_member` names a disk.
-  bool can_synchronize(const PresenceLookup& get_presence) const;
-  /// Returns the offline member of `current` for which a synchronization must wait, or
-  /// DiskId::none. It has the only copy of a visible version if an unverified member was rolled
-  /// back.
-  DiskId find_awaited_member(const PresenceLookup& get_presence) const;
-  /// True if every member has answered or is lost.
-  bool is_exhaustive(const PresenceLookup& get_presence) const;
-  /// Returns the lowest version with which a synchronization may complete.
-  Version get_synchronization_floor() const;
-  /// Like get_synchronization_floor, but lower where exhaustive answers prove that a version was
-  /// never saved. It applies only if no higher version is readable.
-  Version get_exhaustive_floor() const;
-  /// False if each copy set has a verified member that holds nothing above `version`.
-  bool can_be_saved_above(Version version) const;
 
   /// True if the three members of `current` hold one version, or only versions above the entry's
   /// fence. No read can then return a version that a floor at the fence would outrank.
@@ -119,12 +87,8 @@ class Quorum {
   template <typename Predicate>
   bool includes_saving_quorum(Predicate predicate) const;
   size_t count_holders(const ReplicaSet& disks, Version version) const;
-  /// True if `disk` is salvaged, and its version exceeds those of all members that are not.
-  bool has_only_salvaged_holders(DiskId disk) const;
   /// Returns the answers of `disks`, lowest version first.
   AnswerList sort_answers(const ReplicaSet& disks, bool needs_verified) const;
-  /// Returns the highest version that all of `disks` can have held, if one of them was rolled back.
-  Version get_highest_saved_version(const ReplicaSet& disks) const;
 
   const ExtentEntry& entry_;
   AnswerList answers_;

@@ -20,8 +20,6 @@ struct DiskLocation {
   DiskPresence presence = DiskPresence::online;
   /// A revision at which the map recorded this.
   Revision revision = Revision::none;
-  /// The disk has not registered since the map was rebuilt.
-  bool is_unregistered = false;
 };
 
 struct OpenVolumeRequest {

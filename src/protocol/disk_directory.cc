@@ -12,7 +12,7 @@ constexpr Duration kBackgroundLookupInterval = 200ms;
 void DiskDirectory::add_locations(const std::vector<DiskLocation>& locations) {
   for (const DiskLocation& location : locations) {
     routes_[location.disk] = {&connections_.get_client(location.address), location.presence,
-                              location.revision, location.is_unregistered};
+                              location.revision};
   }
 }
 
@@ -58,11 +58,6 @@ DiskPresence DiskDirectory::get_presence(DiskId disk, Revision minimum_revision)
   const Route& route = found->second;
   return route.revision >= minimum_revision ? route.presence
                                             : std::min(route.presence, DiskPresence::offline);
-}
-
-bool DiskDirectory::is_unregistered(DiskId disk) const {
-  const auto found = routes_.find(disk);
-  return found != routes_.end() && found->second.is_unregistered;
 }
 
 void DiskDirectory::request_lookup(DiskId disk) {

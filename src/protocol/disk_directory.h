@@ -46,15 +46,12 @@ class DiskDirectory {
   /// A disk that was lost as of a revision below `minimum_revision` may have returned since, so it
   /// counts only as offline.
   DiskPresence get_presence(DiskId disk, Revision minimum_revision) const;
-  /// True if `disk` has not registered since the map was rebuilt.
-  bool is_unregistered(DiskId disk) const;
 
  private:
   struct Route {
     RpcClient* connection = nullptr;
     DiskPresence presence = DiskPresence::online;
     Revision revision = Revision::none;
-    bool is_unregistered = false;
   };
 
   void request_lookup(DiskId disk);

@@ -72,8 +72,6 @@ struct AcceptBlockRequest {
   Block block;
   /// A replica that holds this version has the contents of `block` already.
   Version source_version;
-  /// Two members of `current` hold the version (Quorum::is_agreed), so it may be fenced.
-  bool is_agreed = false;
   /// A read can proceed without this write, so it gets only the space of a client.
   bool is_optional = false;
 };

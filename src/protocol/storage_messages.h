@@ -159,6 +159,8 @@ struct GetTableRequest {
     bool is_fenced = false;
     /// The replica is unverified, and its disk came from another server.
     bool is_relocated = false;
+    /// The replica is a new member that has stored every write since its join.
+    bool is_joining = false;
     /// A synchronization at this epoch has obtained every version, some possibly as lost blocks.
     bool has_all_versions = false;
     /// As in StoreUsage.

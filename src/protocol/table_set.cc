@@ -43,8 +43,18 @@ void TableSet::add_table(DiskId disk, GetTableRequest::Response response) {
   }
 }
 
-std::vector<BlockInfo> TableSet::erase_disproved_blocks(const ExtentEntry& entry,
-                                                        Generation generation, DiskId disk) {
+Generation TableSet::get_common_generation(const ExtentEntry& entry) const {
+  std::optional<Generation> lowest;
+  for (const auto& [member, table] : tables_) {
+    const Generation generation = table.response.status.generation;
+    if (contains_disk(entry.current, member))
+      lowest = std::min(lowest.value_or(generation), generation);
+  }
+  return lowest.value_or(Generation::none);
+}
+
+std::vector<BlockInfo> TableSet::erase_disproved_blocks(const ExtentEntry& entry, DiskId disk) {
+  const Generation generation = get_common_generation(entry);
   std::vector<BlockInfo> erased_blocks;
   for (auto& [member, table] : tables_) {
     if (!table.response.is_salvaged) continue;
@@ -61,7 +71,8 @@ std::vector<BlockInfo> TableSet::erase_disproved_blocks(const ExtentEntry& entry
   return erased_blocks;
 }
 
-DiskId TableSet::find_ambiguous_member(const ExtentEntry& entry, Generation generation) const {
+DiskId TableSet::find_ambiguous_member(const ExtentEntry& entry) const {
+  const Generation generation = get_common_generation(entry);
   for (const auto& [member, table] : tables_) {
     const auto is_ambiguous = [&](const BlockInfo& block) {
       return is_fenced_version(block.version, generation) &&
@@ -108,14 +119,15 @@ Version TableSet::get_highest_floor() const {
   return floor;
 }
 
-Quorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
-  Quorum quorum(entry);
+SynchronizationQuorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
+  SynchronizationQuorum quorum(entry);
   for (const auto& [disk, table] : tables_) {
     ReplicaResponse answer =
         make_answer(disk, table.response.status, table.get_block(index).version,
                     get_table_ballot_state(table.response, index));
     answer.is_salvaged = table.response.is_salvaged;
     answer.is_relocated = table.response.is_relocated;
+    answer.is_joining = table.response.is_joining;
     quorum.record_answer(answer);
   }
   return quorum;

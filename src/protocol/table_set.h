@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "map/synchronization_quorum.h"
 #include "protocol/replica_round.h"
 
 namespace evac {
@@ -22,14 +23,13 @@ class TableSet {
   void request_tables(ReplicaRound& round, const DiskList& disks, const GetTableRequest& request);
   void add_table(DiskId disk, GetTableRequest::Response response);
 
-  /// Makes the tables report no version of a fenced generation that is disproved
-  /// (Quorum::is_disproved). Returns those blocks of `disk`. Precondition: the answers suffice for
-  /// a synchronization.
-  std::vector<BlockInfo> erase_disproved_blocks(const ExtentEntry& entry, Generation generation,
-                                                DiskId disk);
-  /// Returns a member with a version of a fenced generation that is ambiguous
-  /// (Quorum::is_ambiguous), or DiskId::none.
-  DiskId find_ambiguous_member(const ExtentEntry& entry, Generation generation) const;
+  /// Makes the tables report no fenced version that is disproved
+  /// (SynchronizationQuorum::is_disproved). Returns those blocks of `disk`. Precondition: the
+  /// responses suffice for a synchronization.
+  std::vector<BlockInfo> erase_disproved_blocks(const ExtentEntry& entry, DiskId disk);
+  /// Returns a member with a fenced version that is ambiguous
+  /// (SynchronizationQuorum::is_ambiguous), or DiskId::none.
+  DiskId find_ambiguous_member(const ExtentEntry& entry) const;
 
   const std::map<DiskId, Table>& get_tables() const { return tables_; }
   /// Returns, in ascending order, the indices that any table lists.
@@ -39,13 +39,17 @@ class TableSet {
   std::vector<uint32_t> get_written_or_promised_indices() const;
   Version get_highest_floor() const;
   /// Returns the answers about one block.
-  Quorum get_quorum(const ExtentEntry& entry, uint32_t index = 0) const;
+  SynchronizationQuorum get_quorum(const ExtentEntry& entry, uint32_t index = 0) const;
   /// Returns the answers about the blocks that are neither written nor promised. They have version
   /// 0, because a version floor only replaces saved zeros.
   Quorum get_hole_quorum(const ExtentEntry& entry) const;
   bool have_equal_digests() const;
 
  private:
+  /// Returns the generation that every member of `current` knew when it made its table. A write of
+  /// that generation can be acknowledged although a table lacks it.
+  Generation get_common_generation(const ExtentEntry& entry) const;
+
   std::map<DiskId, Table> tables_;
 };
 

@@ -1,5 +1,7 @@
 #include "server/hosted_disk.h"
 
+#include "base/log.h"
+
 namespace evac {
 namespace {
 
@@ -18,12 +20,6 @@ bool Replica::has_pending_write(uint64_t sequence, uint64_t stall_count) const {
   return oldest != admitted_writes.end() && oldest->sequence <= sequence;
 }
 
-bool Replica::are_blocks_verified(uint32_t first_index, uint32_t block_count) const {
-  return is_verified || (!unverified_blocks.empty() &&
-                         unverified_blocks.lower_bound(first_index) ==
-                             unverified_blocks.lower_bound(first_index + block_count));
-}
-
 void Replica::cancel_synchronization() {
   const std::shared_ptr<SynchronizationJob> cancelled = std::move(job);
   if (!cancelled) return;
@@ -39,42 +35,57 @@ HostedDisk::~HostedDisk() {
   if (on_close) on_close();
 }
 
-void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry,
-                             Revision revision, bool is_snapshot) {
-  const auto found = replicas.find(extent);
-  if (found != replicas.end() && revision < found->second->offer_revision) return;
-  if (!entry || !entry->has_member(id)) {
-    if (found == replicas.end()) return;
-    found->second->cancel_synchronization();
-    found->second->entry = {};
-    replicas.erase(found);
-    unverified_extents.erase(extent);
-    continuous_extents.erase(extent);
-    if (!mirror.is_unassigned(extent)) store->drop_extent(extent);
-    return;
-  }
+TrustState HostedDisk::get_joining_state(const ExtentEntry& entry) const {
+  const bool is_joining = is_loaded && !contains_disk(entry.current, id) &&
+                          entry.get_join(id).revision >= start_revision;
+  return is_joining ? TrustState::joining : TrustState::unverified;
+}
 
-  std::shared_ptr<Replica> replica = found != replicas.end() ? found->second : nullptr;
-  if (!replica) {
-    replica = replicas[extent] = std::make_shared<Replica>();
-    replica->extent = extent;
-    replica->peer_start_revision = start_revision;
-    // No earlier process can have acknowledged a write to an extent created after the first view.
-    replica->is_verified = entry->epoch == Epoch::first && !is_snapshot;
-  }
-  if (entry->epoch <= replica->entry.epoch) return;
+bool HostedDisk::has_later_offer(ExtentId extent, Revision revision) const {
+  const auto found = replicas.find(extent);
+  return found != replicas.end() && revision < found->second->offer_revision;
+}
+
+void HostedDisk::apply_entry(ExtentId extent, const ExtentEntry& entry, Revision revision,
+                             TrustState initial_state) {
+  EVAC_CHECK(entry.has_member(id));
+  if (has_later_offer(extent, revision)) return;
+  std::shared_ptr<Replica>& replica = replicas[extent];
+  if (!replica) replica = std::make_shared<Replica>(extent, initial_state, start_revision);
+  if (entry.epoch <= replica->entry.epoch) return;
+  EVAC_CHECK(!store->has_former_join(extent, entry.get_join(id)));
+  store->join_extent(extent, entry.get_join(id));
   replica->cancel_synchronization();
-  replica->entry = *entry;
+  replica->entry = entry;
   replica->entry_revision = revision;
-  if (!entry->is_moving()) replica->unread_blocks = std::vector<bool>();
+  if (!entry.is_moving()) replica->unread_blocks = std::vector<bool>();
   // A member of any copy set can have lost an acknowledged write before this process started.
-  const bool is_current = contains_disk(entry->current, id);
-  if (!replica->is_verified && (is_current || !is_loaded)) {
-    unverified_extents.insert(extent);
-    // Only a member of `current` can be continuous after a restart.
-    if (is_current && !continuous_extents.contains(extent)) continuity.set_complete(false);
-    degraded.notify_all();
+  if (!replica->trust_.is_verified() && (contains_disk(entry.current, id) || !is_loaded)) {
+    record_trust_change(*replica);
   }
+}
+
+void HostedDisk::apply_offer(ExtentId extent, const ExtentEntry& entry, Revision revision) {
+  apply_entry(extent, entry, revision, get_joining_state(entry));
+  Replica& replica = *replicas.at(extent);
+  replica.offer_revision = std::max(replica.offer_revision, revision);
+  mirror.record_offer(extent, replica.offer_revision);
+}
+
+void HostedDisk::drop_replica(ExtentId extent, Revision revision) {
+  const auto found = replicas.find(extent);
+  if (found == replicas.end() || has_later_offer(extent, revision)) return;
+  found->second->cancel_synchronization();
+  found->second->entry = {};
+  replicas.erase(found);
+  unverified_extents.erase(extent);
+}
+
+void HostedDisk::free_copy(const FreeingProof& proof) {
+  EVAC_CHECK(proof.get_disk() == id && !replicas.contains(proof.get_extent()));
+  log_message(LogLevel::debug, "freeing a copy: disk={} extent={} revision={} reason={}", id,
+              proof.get_extent(), proof.get_revision(), std::to_underlying(proof.get_reason()));
+  store->drop_extent(proof.get_extent());
 }
 
 void HostedDisk::record_redirect(ExtentId extent, ObservedEntry observed) {
@@ -120,26 +131,46 @@ Result<void> HostedDisk::check_failed_writes(Replica& replica, Generation genera
   return {};
 }
 
-void HostedDisk::mark_verified(Replica& replica) {
-  replica.is_verified = true;
-  unverified_extents.erase(replica.extent);
-  continuous_extents.erase(replica.extent);
-  record_completeness();
+void HostedDisk::complete_synchronization(Replica& replica, Epoch epoch,
+                                          std::set<uint32_t> missing_indices) {
+  EVAC_CHECK(epoch == replica.entry.epoch);
+  replica.trust_.complete_synchronization(std::move(missing_indices));
+  record_trust_change(replica);
 }
 
-void HostedDisk::mark_unverified(Replica& replica) {
-  replica.is_verified = false;
-  replica.unverified_blocks.clear();
-  unverified_extents.insert(replica.extent);
-  continuous_extents.erase(replica.extent);
-  continuity.set_complete(false);
-  degraded.notify_all();
+void HostedDisk::start_reversion(Replica& replica, Version version) {
+  replica.trust_.start_reversion(version);
+  record_trust_change(replica);
+}
+
+void HostedDisk::complete_reversion(Replica& replica, Revision revision) {
+  replica.raise_peer_start_revision(revision);
+  replica.trust_.complete_reversion();
+  record_trust_change(replica);
 }
 
 bool HostedDisk::restore_verification(Replica& replica) {
-  if (!continuous_extents.contains(replica.extent)) return false;
-  mark_verified(replica);
+  if (replica.trust_.get_state() != TrustState::continuous) return false;
+  replica.trust_.restore_verification();
+  record_trust_change(replica);
   return true;
+}
+
+void HostedDisk::record_trust_change(const Replica& replica) {
+  const TrustState state = replica.trust_.get_state();
+  if (state == TrustState::verified) {
+    unverified_extents.erase(replica.extent);
+    record_completeness();
+    return;
+  }
+  unverified_extents.insert(replica.extent);
+  // Only a member of `current` can be continuous after a restart. A reverting one can have
+  // synchronized for a cutover that is still to come.
+  if (state == TrustState::reverting ||
+      (state != TrustState::continuous && contains_disk(replica.entry.current, id))) {
+    continuity.set_complete(false);
+  }
+  degraded.notify_all();
 }
 
 void HostedDisk::record_completeness() {

@@ -11,6 +11,7 @@
 #include "server/continuity_record.h"
 #include "server/map_mirror.h"
 #include "server/replica/disk_monitor.h"
+#include "server/replica/replica_trust.h"
 #include "server/replica/version_reservation.h"
 
 namespace evac {
@@ -45,6 +46,16 @@ struct Replica {
     uint64_t stall_count = 0;
   };
 
+  Replica(ExtentId extent_id, TrustState initial_state, Revision start_revision)
+      : extent(extent_id), trust_(initial_state), peer_start_revision_(start_revision) {}
+
+  /// Only the replica's HostedDisk changes it.
+  const ReplicaTrust& get_trust() const { return trust_; }
+  /// Returns the latest start or reversion of a member that this replica knows of.
+  Revision get_peer_start_revision() const { return peer_start_revision_; }
+  void raise_peer_start_revision(Revision revision) {
+    peer_start_revision_ = std::max(peer_start_revision_, revision);
+  }
   /// True while a write up to `sequence` is in progress and has not expired at `stall_count`.
   bool has_pending_write(uint64_t sequence, uint64_t stall_count) const;
   bool has_expired_write(uint64_t stall_count) const {
@@ -52,7 +63,6 @@ struct Replica {
   }
   /// True while a write is in progress whose writer `generation` has fenced.
   bool has_fenced_write(Generation generation) const;
-  bool are_blocks_verified(uint32_t first_index, uint32_t block_count) const;
   bool is_synchronizing() const { return job && !job->result; }
   /// Ends the running synchronization, if any, with a retry hint.
   void cancel_synchronization();
@@ -64,14 +74,10 @@ struct Replica {
   Revision entry_revision = Revision::none;
   /// The revision of `entry` if a client offered it; older states of the map do not apply then.
   Revision offer_revision = Revision::none;
-  bool is_verified = false;
-  /// If not empty, a synchronization has verified all blocks but these, for which it had no space.
-  std::set<uint32_t> unverified_blocks;
   /// The latest epoch at which a synchronization has obtained every version.
   Epoch synchronized_epoch = Epoch::none;
   /// The latest synchronization has failed because the disk did not store a block.
   bool has_write_error = false;
-  Revision peer_start_revision = Revision::none;
   /// By index, the blocks to read back before a cutover. Empty until a transition synchronizes.
   std::vector<bool> unread_blocks;
   /// The latest epoch of a cancellation whose freed blocks were added to `unread_blocks`.
@@ -80,11 +86,6 @@ struct Replica {
   std::vector<BlockInfo> retained_blocks;
   /// By index, the versions that an operator has given up.
   std::map<uint32_t, Version> accepted_losses;
-  /// Set from the start of a reversion until `reversion_revision` is known: the highest corrupt
-  /// version that it replaces.
-  std::optional<Version> reverted_version;
-  /// Above the revision of every answer that can have reported a reverted version.
-  Revision reversion_revision = Revision::none;
   /// By index, the highest ballots that were promised and have not been stored or overwritten.
   std::map<uint32_t, Version> promises;
   /// By index, the blocks that this replica is settling.
@@ -98,6 +99,12 @@ struct Replica {
   Signal write_completed;
   VersionReservation version_reservation;
   std::shared_ptr<SynchronizationJob> job;
+
+ private:
+  friend struct HostedDisk;
+
+  ReplicaTrust trust_;
+  Revision peer_start_revision_;
 };
 
 /// The copy that a disk keeps as one of ExtentEntry::former_holders. It is not served.
@@ -121,9 +128,21 @@ struct HostedDisk {
   ~HostedDisk();
 
   bool is_serving() const { return is_loaded && !store->has_failed(); }
-  /// Applies the state of one extent at `revision`, which creates, fences or drops the replica.
-  void apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry, Revision revision,
-                   bool is_snapshot);
+  /// Returns TrustState::joining if `entry` has added this disk since its registration, so that no
+  /// earlier process has served the replica, and otherwise TrustState::unverified.
+  TrustState get_joining_state(const ExtentEntry& entry) const;
+  /// True if the replica of `extent` has an offered entry, which the map at `revision` precedes.
+  bool has_later_offer(ExtentId extent, Revision revision) const;
+  /// Fences the replica with `entry`, of the map at `revision`, or creates it in `initial_state`.
+  /// Precondition: the disk is a member, and stores nothing of a former join.
+  void apply_entry(ExtentId extent, const ExtentEntry& entry, Revision revision,
+                   TrustState initial_state);
+  /// Like apply_entry for an entry that a client has offered.
+  void apply_offer(ExtentId extent, const ExtentEntry& entry, Revision revision);
+  /// Stops serving `extent` because of the map at `revision`. Its data stays.
+  void drop_replica(ExtentId extent, Revision revision);
+  /// The only function that frees the data of an extent. Precondition: it has no replica.
+  void free_copy(const FreeingProof& proof);
   void record_redirect(ExtentId extent, ObservedEntry observed);
   /// If the extent awaits its verification, makes that precede the others and returns true.
   bool expedite_verification(ExtentId extent);
@@ -132,9 +151,12 @@ struct HostedDisk {
   /// Fails like a stalled disk while a failed write below `generation` can still change the range.
   Result<void> check_failed_writes(Replica& replica, Generation generation, uint32_t first_index,
                                    uint32_t block_count) const;
-  void mark_verified(Replica& replica);
-  void mark_unverified(Replica& replica);
-  /// Verifies `replica` and returns true if it is one of `continuous_extents`.
+  /// These four perform the transitions of ReplicaTrust. `epoch` must still be the replica's.
+  void complete_synchronization(Replica& replica, Epoch epoch, std::set<uint32_t> missing_indices);
+  void start_reversion(Replica& replica, Version version);
+  /// `revision` is above that of every response that can have reported a reverted version.
+  void complete_reversion(Replica& replica, Revision revision);
+  /// Returns false, and changes nothing, unless `replica` is TrustState::continuous.
   bool restore_verification(Replica& replica);
   /// Updates `continuity` if no replica awaits its verification.
   void record_completeness();
@@ -154,8 +176,6 @@ struct HostedDisk {
   boost::unordered_flat_map<ExtentId, std::shared_ptr<Replica>> replicas;
   /// The unverified replicas that are members of `current` or older than this process.
   std::set<ExtentId> unverified_extents;
-  /// Those that an earlier process has verified, and of which the disk has lost nothing since.
-  std::set<ExtentId> continuous_extents;
   /// Those that a client has asked for, and whether their verification has started.
   std::map<ExtentId, bool> expedited_extents;
   Signal expedited;
@@ -166,6 +186,8 @@ struct HostedDisk {
   Signal degraded;
   std::map<ExtentId, std::shared_ptr<FormerCopy>> former_copies;
   Signal former_copy_added;
+  /// The entries that add this disk while it keeps the copy of a former join. It serves neither.
+  std::map<ExtentId, ExtentEntry> refused_joins;
 
   /// The last time at which a copy read from or wrote to this disk.
   TimePoint last_copy_time;
@@ -179,6 +201,10 @@ struct HostedDisk {
   /// Called when the last request has ended and the disk closes.
   std::function<void()> on_close;
   TaskScope maintenance;
+
+ private:
+  /// Updates `unverified_extents` and `continuity` after a change of `replica`.
+  void record_trust_change(const Replica& replica);
 };
 
 }  // namespace evac

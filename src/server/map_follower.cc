@@ -1,10 +1,7 @@
 #include "server/map_follower.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "base/log.h"
 #include "net/rpc/rpc_server.h"
-#include "server/copy/former_copies.h"
 #include "server/membership.h"
 #include "server/volume_space.h"
 
@@ -64,20 +61,6 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
   return request;
 }
 
-/// Drops the replicas that an earlier view of the same history has created and a snapshot omits.
-/// Their data stays until the map proves that it was moved or purged.
-void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& snapshot) {
-  boost::unordered_flat_set<ExtentId> listed;
-  for (const ExtentUpdate& update : snapshot.extents) listed.insert(update.extent);
-  std::vector<ExtentId> unlisted;
-  for (const auto& [extent, replica] : disk.replicas) {
-    if (!listed.contains(extent)) unlisted.push_back(extent);
-  }
-  for (const ExtentId extent : unlisted) {
-    disk.apply_entry(extent, std::nullopt, snapshot.revision, true);
-  }
-}
-
 void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& update) {
   shard.view.apply_records(update);
   for (size_t index = 0; index < shard.disks.get_hosted_disks().size(); ++index) {
@@ -92,32 +75,7 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
       disk.is_loaded = false;
       continue;
     }
-    std::set<ExtentId> kept_extents;
-    for (const ExtentUpdate& extent : update.extents) {
-      if (disk.mirror.find_lineage(extent) != Lineage::included) continue;
-      if (update_former_copy(disk, extent, update.revision)) {
-        kept_extents.insert(extent.extent);
-      } else {
-        prepare_entry_change(disk, shard.view.get_cluster(), extent, update.revision);
-      }
-    }
-    disk.store->raise_map_revision(update.revision);
-    for (const ExtentId extent : disk.mirror.apply_update(update, kept_extents)) {
-      if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
-    }
-    for (const ExtentUpdate& extent : update.extents) {
-      if (extent.entry && extent.entry->is_unconfirmed) continue;
-      if (disk.mirror.is_unassigned(extent.extent)) {
-        disk.apply_entry(extent.extent, std::nullopt, update.revision, update.is_snapshot);
-        continue;
-      }
-      if (extent.entry && disk.replicas.contains(extent.extent) &&
-          !extent.entry->has_member(disk.id)) {
-        disk.record_redirect(extent.extent, {*extent.entry, update.revision});
-      }
-      disk.apply_entry(extent.extent, extent.entry, update.revision, update.is_snapshot);
-    }
-    if (update.is_snapshot) drop_unlisted_extents(disk, update);
+    update_memberships(disk, shard.view.get_cluster(), update);
     disk.is_loaded = !disk.instruction.is_removed;
     disk.record_completeness();
   }

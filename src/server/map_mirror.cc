@@ -15,9 +15,6 @@ namespace {
 constexpr std::string_view kEntryPrefix = "e";
 /// Followed by a map key; holds a StoredCopy.
 constexpr std::string_view kCopyPrefix = "m";
-/// Followed by an encoded ExtentId; empty.
-constexpr std::string_view kSurvivorPrefix = "u";
-constexpr const char* kOfferKey = "offer";
 constexpr const char* kPositionKey = "position";
 /// Stored after the records of the disk's first snapshot.
 constexpr const char* kDescribedKey = "described";
@@ -42,10 +39,6 @@ struct StoredPosition {
 
 std::string make_entry_key(ExtentId extent) {
   return std::string(kEntryPrefix) + encode_value(extent);
-}
-
-std::string make_survivor_key(ExtentId extent) {
-  return std::string(kSurvivorPrefix) + encode_value(extent);
 }
 
 std::string make_copy_key(std::string_view map_key) {
@@ -114,8 +107,12 @@ void MapMirror::detect_conflict(const HeartbeatRequest::Response& update) {
   }
 }
 
-std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& update,
-                                              const std::set<ExtentId>& kept_extents) {
+std::vector<FreeingProof> MapMirror::apply_update(const HeartbeatRequest::Response& update,
+                                                  const std::set<ExtentId>& kept_extents) {
+  std::erase_if(offer_revisions_, [&](const auto& offer) {
+    if (offer.second <= update.revision) extents_.insert(offer.first);
+    return offer.second <= update.revision;
+  });
   is_enabled_ = update.copies.has_value();
   if (is_enabled_) unstored_position_ = {update.copies->timeline, update.revision};
   if (update.is_snapshot) {
@@ -130,14 +127,16 @@ std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& 
       missed_keys_.insert(key.substr(kCopyPrefix.size()));
     }
   }
-  std::vector<ExtentId> lost_extents;
   for (const ExtentUpdate& extent : update.extents) {
     if (extent.entry && extent.entry->has_member(id_)) extents_.insert(extent.extent);
   }
   // A volume's record, and its purge, are durable before the changes of its extents.
   if (is_enabled_) apply_records(*update.copies);
+  std::vector<FreeingProof> proofs;
   for (const ExtentUpdate& extent : update.extents) {
-    if (!kept_extents.contains(extent.extent)) apply_extent(extent, lost_extents);
+    if (kept_extents.contains(extent.extent) || !apply_extent(extent)) continue;
+    proofs.push_back({id_, extent.extent, update.revision,
+                      extent.entry ? FreeingProof::Reason::moved : FreeingProof::Reason::purged});
   }
   unassigned_extents_.insert(kept_extents.begin(), kept_extents.end());
   if (update.is_snapshot && find_record<StoredCopy>(store_, make_copy_key(kClusterKey))) {
@@ -148,18 +147,26 @@ std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& 
     queued_revision_ = update.revision;
     if (committer_.is_empty()) committer_.spawn(commit_urgent_records());
   }
-  return lost_extents;
+  return proofs;
 }
 
-void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& lost_extents) {
+std::optional<FreeingProof> MapMirror::prove_rejoin(const ExtentUpdate& update,
+                                                    Revision revision) const {
+  EVAC_CHECK(update.entry && !update.entry->is_unconfirmed &&
+             update.entry->get_join_epoch(id_) != Epoch::none);
+  if (find_lineage(update) != Lineage::included) return std::nullopt;
+  return FreeingProof(id_, update.extent, revision, FreeingProof::Reason::rejoined);
+}
+
+bool MapMirror::apply_extent(const ExtentUpdate& update) {
   const auto& [extent, entry] = update;
-  if (!extents_.contains(extent)) return;
+  if (!extents_.contains(extent)) return false;
   const std::string key = make_entry_key(extent);
   const bool is_member = entry && entry->has_member(id_);
   const Lineage lineage = find_lineage(update);
   if (lineage == Lineage::missed || (lineage == Lineage::unknown && !is_member)) {
     unassigned_extents_.insert(extent);
-    return;
+    return false;
   }
   if (is_member) unassigned_extents_.erase(extent);
   if (entry && entry->is_unconfirmed) {
@@ -179,17 +186,16 @@ void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& 
     // A cutover waits only for the records of the members that stay.
     is_commit_urgent_ |= is_created || !share_majority(entry->current, entry->get_write_set()) ||
                          contains_disk(entry->synchronized_members, id_);
-    if (!entry->is_moving()) erase_survivor_mark(extent);
     if (is_enabled_ && entry->is_moving()) ++stored_transition_count_;
   } else {
     store_position();
     store_.get_records().erase_record(key);
-    erase_survivor_mark(extent);
     extents_.erase(extent);
     unassigned_extents_.erase(extent);
-    lost_extents.push_back(extent);
     if (!has_volume(extent.volume)) emptied_volumes_.push_back(extent.volume);
+    return true;
   }
+  return false;
 }
 
 void MapMirror::apply_records(const RecordUpdate& update) {
@@ -230,32 +236,6 @@ void MapMirror::apply_records(const RecordUpdate& update) {
     store_.get_records().erase_record(key);
     missed_keys_.erase(key.substr(kCopyPrefix.size()));
   }
-}
-
-bool MapMirror::has_seen_format_3() const {
-  const auto copy = find_record<StoredCopy>(store_, make_copy_key(kClusterKey));
-  return copy &&
-         decode_record<ClusterRecord>(copy->value).value_or(ClusterRecord()).format_version >= 3;
-}
-
-Revision MapMirror::get_offer_revision() const {
-  return find_record<Revision>(store_, kOfferKey).value_or(Revision::none);
-}
-
-bool MapMirror::raise_offer_revision(Revision revision) {
-  return put_with_eviction(kOfferKey, encode_value(std::max(revision, get_offer_revision())));
-}
-
-bool MapMirror::has_survivor_mark(ExtentId extent) const {
-  return store_.get_records().list_records().contains(make_survivor_key(extent));
-}
-
-bool MapMirror::put_survivor_mark(ExtentId extent) {
-  return put_with_eviction(make_survivor_key(extent), "");
-}
-
-void MapMirror::erase_survivor_mark(ExtentId extent) {
-  store_.get_records().erase_record(make_survivor_key(extent));
 }
 
 std::optional<ExtentEntry> MapMirror::find_stored_entry(ExtentId extent) const {

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "disk/engine/block_store.h"
 #include "map/entry_lineage.h"
 #include "protocol/shard_messages.h"
 #include "runtime/task_scope.h"
+#include "server/freeing_proof.h"
 
 namespace evac {
 
@@ -22,10 +24,15 @@ class MapMirror {
   /// failed.
   bool has_conflict() const { return has_conflict_; }
   /// Stores the records of `update`. Call it before the replicas act on the update, so that the
-  /// position is durable before anything is freed. Returns the extents that the update takes from
-  /// the disk. The `kept_extents` become unassigned instead.
-  std::vector<ExtentId> apply_update(const HeartbeatRequest::Response& update,
-                                     const std::set<ExtentId>& kept_extents = {});
+  /// position is durable before anything is freed. Returns a proof for each extent that the update
+  /// takes from the disk. The `kept_extents` become unassigned instead.
+  std::vector<FreeingProof> apply_update(const HeartbeatRequest::Response& update,
+                                         const std::set<ExtentId>& kept_extents);
+  /// `update`, of the map at `revision`, adds the disk to an extent again. Returns nothing unless
+  /// its entry includes the writes of the former membership.
+  std::optional<FreeingProof> prove_rejoin(const ExtentUpdate& update, Revision revision) const;
+  /// Records that an entry of the map at `revision` has made the disk a member of `extent`.
+  void record_offer(ExtentId extent, Revision revision) { offer_revisions_[extent] = revision; }
   std::optional<ExtentEntry> find_stored_entry(ExtentId extent) const;
   /// Returns the epoch of the entry that the disk stores for `extent`, or Epoch::none.
   Epoch get_stored_epoch(ExtentId extent) const;
@@ -39,22 +46,10 @@ class MapMirror {
   void extend_heartbeat(HeartbeatRequest& request);
   /// Returns DiskReport::uncommitted_revision.
   Revision get_uncommitted_revision() const;
-  bool was_salvaged() const { return was_salvaged_; }
-  /// True if the disk's copy of the cluster record has format 3.
-  bool has_seen_format_3() const;
-
-  /// The highest revision of an offer that has created a replica on the disk.
-  Revision get_offer_revision() const;
-  /// Returns false if the disk cannot store the record, as `put_survivor_mark` does.
-  bool raise_offer_revision(Revision revision);
-  /// The mark of an extent whose sole survivor has copied a fenced version without a ballot; see
-  /// docs/takeover.md. It ends with the transition at the latest.
-  bool has_survivor_mark(ExtentId extent) const;
-  bool put_survivor_mark(ExtentId extent);
-  void erase_survivor_mark(ExtentId extent);
 
  private:
-  void apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& lost_extents);
+  /// Returns true if `update` takes its extent from the disk.
+  bool apply_extent(const ExtentUpdate& update);
   void apply_records(const RecordUpdate& update);
   bool keeps_volume_copy(const RecordCopy& copy);
   bool has_volume(VolumeId volume) const;
@@ -69,6 +64,8 @@ class MapMirror {
   bool was_salvaged_ = store_.is_salvaged();
   /// Those that the disk has a record or data of, or is a member of.
   std::set<ExtentId> extents_;
+  /// The offered extents, which enter `extents_` with the first update of that revision.
+  std::map<ExtentId, Revision> offer_revisions_;
   /// The part of `extents_` that no update has assigned to the disk.
   std::set<ExtentId> unassigned_extents_;
   /// The volumes whose stored record has a change that the map's rebuild has missed.

@@ -1,6 +1,9 @@
 #include "server/membership.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "base/log.h"
+#include "server/copy/former_copies.h"
 
 namespace evac {
 namespace {
@@ -11,31 +14,14 @@ void record_rollback(HostedDisk& disk, ExtentId extent, std::string_view key) {
 }
 
 /// The blocks can include writes that a takeover has discarded without this disk.
-void drop_former_membership(HostedDisk& disk, ExtentId extent, const ExtentEntry& entry,
-                            Revision revision) {
+void drop_former_membership(HostedDisk& disk, const ExtentEntry& entry, const FreeingProof& proof) {
   // The cutover needed a synchronization, which the disk has therefore lost. Its empty replica must
   // not pass for an extent that was never written.
-  if (contains_disk(entry.current, disk.id) || contains_disk(entry.synchronized_members, disk.id))
-    record_rollback(disk, extent, kSalvagedKey);
-  disk.apply_entry(extent, std::nullopt, revision, /*is_snapshot=*/false);
-  disk.store->drop_extent(extent);
-}
-
-/// True if the last commit of the disk precedes the transition that added it to `entry`.
-bool predates_join(const HostedDisk& disk, const ExtentEntry& entry) {
-  const auto join = std::ranges::find(entry.joins, disk.id, &MemberJoin::disk);
-  const Revision revision = disk.store->get_map_revision();
-  // A salvage can lose the revision.
-  return join != entry.joins.end() && revision != Revision::none && !disk.mirror.was_salvaged() &&
-         std::max(revision, disk.mirror.get_offer_revision()) <= join->revision;
-}
-
-/// True if the transition that added the disk to `entry` has no revision, and the disk's contents
-/// are from before format 3 too, so that nothing orders the two.
-bool may_predate_join(const HostedDisk& disk, const ExtentEntry& entry) {
-  const auto join = std::ranges::find(entry.joins, disk.id, &MemberJoin::disk);
-  return join != entry.joins.end() && join->revision == Revision::none &&
-         !disk.mirror.has_seen_format_3();
+  if (contains_disk(entry.current, disk.id) || contains_disk(entry.synchronized_members, disk.id)) {
+    record_rollback(disk, proof.get_extent(), kSalvagedKey);
+  }
+  disk.drop_replica(proof.get_extent(), proof.get_revision());
+  disk.free_copy(proof);
 }
 
 /// True if the disk is in `current` of `stored`, or of `entry` after a cutover that it has not
@@ -45,53 +31,106 @@ bool has_been_current(const HostedDisk& disk, const ExtentEntry& stored, const E
 }
 
 /// Compares an entry of the disk's first snapshot with what earlier processes have stored.
-void compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, ExtentId extent,
-                          const ExtentEntry& entry, Revision revision) {
+TrustState compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, ExtentId extent,
+                                const ExtentEntry& entry) {
   const std::optional<ExtentEntry> stored = disk.mirror.find_stored_entry(extent);
   if (contains_disk(entry.synchronized_members, disk.id) &&
       !(stored && contains_disk(stored->synchronized_members, disk.id))) {
     record_rollback(disk, extent, kRelocatedKey);
   }
   // A rebuilt map can merge several histories.
-  if (disk.store->get_map_revision() < cluster.revision_base) return;
-  if (!stored) {
-    if (disk.store->get_summary(extent).digest == 0) return;
-    if (predates_join(disk, entry)) {
-      drop_former_membership(disk, extent, entry, revision);
-    } else if (may_predate_join(disk, entry)) {
-      // The disk keeps its blocks, and the other members decide on those of fenced writers.
-      record_rollback(disk, extent, kSalvagedKey);
-    }
-  } else if (disk.continuity.is_complete() && has_been_current(disk, *stored, entry) &&
-             !stored->is_unconfirmed && stored->origins == entry.origins) {
-    disk.continuous_extents.insert(extent);
+  const bool is_same_history = stored && disk.store->get_map_revision() >= cluster.revision_base &&
+                               !stored->is_unconfirmed && stored->origins == entry.origins;
+  return is_same_history && disk.continuity.is_complete() && has_been_current(disk, *stored, entry)
+             ? TrustState::continuous
+             : TrustState::unverified;
+}
+
+/// Returns the trust state of the replica that `change` creates, if it does. Returns nothing if the
+/// disk keeps its copy without serving it. Call it before the mirror stores the new entry.
+std::optional<TrustState> prepare_entry_change(HostedDisk& disk, const ClusterRecord& cluster,
+                                               const HeartbeatRequest::Response& update,
+                                               const ExtentUpdate& change) {
+  const auto& [extent, entry] = change;
+  const bool is_included = disk.mirror.find_lineage(change) == Lineage::included;
+  if (is_included && update_former_copy(disk, change, update.revision)) return std::nullopt;
+  if (!entry || entry->is_unconfirmed || !entry->has_member(disk.id) ||
+      disk.has_later_offer(extent, update.revision)) {
+    return TrustState::unverified;
   }
+  if (has_former_membership(disk, extent, *entry)) {
+    const std::optional<FreeingProof> proof = disk.mirror.prove_rejoin(change, update.revision);
+    if (!proof) return std::nullopt;
+    drop_former_membership(disk, *entry, *proof);
+  } else if (!disk.is_loaded && is_included) {
+    return compare_stored_entry(disk, cluster, extent, *entry);
+  }
+  // No earlier process can have acknowledged a write to an extent created after the first view.
+  if (entry->epoch == Epoch::first && !update.is_snapshot) return TrustState::verified;
+  return disk.get_joining_state(*entry);
+}
+
+/// Drops the replicas that an earlier view of the same history has created and a snapshot omits.
+/// Their data stays until the map proves that it was moved or purged.
+void drop_unlisted_replicas(HostedDisk& disk, const HeartbeatRequest::Response& snapshot) {
+  boost::unordered_flat_set<ExtentId> listed;
+  for (const ExtentUpdate& update : snapshot.extents) listed.insert(update.extent);
+  std::vector<ExtentId> unlisted;
+  for (const auto& [extent, replica] : disk.replicas) {
+    if (!listed.contains(extent)) unlisted.push_back(extent);
+  }
+  for (const ExtentId extent : unlisted) disk.drop_replica(extent, snapshot.revision);
+}
+
+void update_replica(HostedDisk& disk, const ExtentUpdate& change, Revision revision,
+                    std::optional<TrustState> initial_state) {
+  const auto& [extent, entry] = change;
+  disk.refused_joins.erase(extent);
+  if (entry && entry->is_unconfirmed) return;
+  const bool is_member = entry && entry->has_member(disk.id);
+  const bool is_assigned = initial_state && !disk.mirror.is_unassigned(extent);
+  if (is_member && is_assigned) {
+    disk.apply_entry(extent, *entry, revision, *initial_state);
+    return;
+  }
+  if (is_member && !initial_state) disk.refused_joins.emplace(extent, *entry);
+  if (entry && is_assigned && disk.replicas.contains(extent)) {
+    disk.record_redirect(extent, {*entry, revision});
+  }
+  disk.drop_replica(extent, revision);
 }
 
 }  // namespace
 
 bool has_former_membership(const HostedDisk& disk, ExtentId extent, const ExtentEntry& entry) {
-  const Epoch join_epoch = entry.get_join_epoch(disk.id);
-  if (join_epoch == Epoch::none || !entry.has_member(disk.id)) return false;
+  const ReplicaJoin join = entry.get_join(disk.id);
+  if (join.epoch == Epoch::none || !entry.has_member(disk.id)) return false;
+  if (disk.store->has_former_join(extent, join)) return true;
   const auto replica = disk.replicas.find(extent);
   const Epoch known_epoch = replica != disk.replicas.end() ? replica->second->entry.epoch
                                                            : disk.mirror.get_stored_epoch(extent);
-  return known_epoch != Epoch::none && known_epoch < join_epoch;
+  return known_epoch != Epoch::none && known_epoch < join.epoch;
 }
 
-void prepare_entry_change(HostedDisk& disk, const ClusterRecord& cluster,
-                          const ExtentUpdate& update, Revision revision) {
-  const auto& [extent, entry] = update;
-  const auto found = disk.replicas.find(extent);
-  const Replica* replica = found != disk.replicas.end() ? found->second.get() : nullptr;
-  if ((entry && entry->is_unconfirmed) ||
-      (replica != nullptr && revision < replica->offer_revision))
-    return;
-  if (entry && has_former_membership(disk, extent, *entry)) {
-    drop_former_membership(disk, extent, *entry, revision);
-  } else if (entry && !disk.is_loaded && entry->has_member(disk.id)) {
-    compare_stored_entry(disk, cluster, extent, *entry, revision);
+void update_memberships(HostedDisk& disk, const ClusterRecord& cluster,
+                        const HeartbeatRequest::Response& update) {
+  std::vector<std::optional<TrustState>> initial_states;
+  initial_states.reserve(update.extents.size());
+  std::set<ExtentId> kept_extents;
+  for (const ExtentUpdate& change : update.extents) {
+    if (!initial_states.emplace_back(prepare_entry_change(disk, cluster, update, change))) {
+      kept_extents.insert(change.extent);
+    }
   }
+  disk.store->raise_map_revision(update.revision);
+  const std::vector<FreeingProof> proofs = disk.mirror.apply_update(update, kept_extents);
+  for (size_t index = 0; index < update.extents.size(); ++index) {
+    update_replica(disk, update.extents[index], update.revision, initial_states[index]);
+  }
+  for (const FreeingProof& proof : proofs) {
+    if (!disk.has_later_offer(proof.get_extent(), update.revision)) disk.free_copy(proof);
+  }
+  if (update.is_snapshot) drop_unlisted_replicas(disk, update);
 }
 
 }  // namespace evac

@@ -2,15 +2,16 @@
 
 #include "server/hosted_disk.h"
 
+/// Applies the entries of the map to one disk; see "Joins" in docs/synchronization.md.
 namespace evac {
 
-/// True if what `disk` stores of `extent` predates the membership that `entry` records. The disk
-/// has then missed an entry that excluded it, or was rolled back to before that entry.
+/// True if the replica, entry or data that `disk` has of `extent` predates the join that `entry`
+/// records. The disk has then missed an entry that excluded it, or was rolled back to before it.
 bool has_former_membership(const HostedDisk& disk, ExtentId extent, const ExtentEntry& entry);
 
-/// Discards the state of `disk` that `update`, of the map at `revision`, makes invalid. Call it
-/// before the mirror and the replica take the new entry.
-void prepare_entry_change(HostedDisk& disk, const ClusterRecord& cluster,
-                          const ExtentUpdate& update, Revision revision);
+/// Stores the records of `update` on `disk`, updates its replicas, and frees the copies that the
+/// map no longer needs.
+void update_memberships(HostedDisk& disk, const ClusterRecord& cluster,
+                        const HeartbeatRequest::Response& update);
 
 }  // namespace evac

@@ -79,6 +79,19 @@ def test_stop_is_refused_while_another_copy_is_missing_or_flagged(start_cluster)
     assert_three_copies(cluster)
 
 
+def test_second_loss_in_a_window_is_repaired(start_cluster):
+    cluster = start_cluster(servers=6, disks_per_server=1)
+    contents = create_filled_volume(cluster, "volume", 16 * MIB)
+    stopped_id, dead_id, _ = cluster.run_json("volume", "extents", "volume")[0]["disks"]
+    server = cluster.get_disk(stopped_id)["server"]
+    cluster.run("maintenance", "start", "--server", server, "--wait")
+    cluster.kill_processes(server)
+    cluster.wait_for_disk_state(stopped_id, "offline")
+    cluster.run("sim", "fail", dead_id)
+    wait_until(lambda: cluster.get_disk(dead_id)["extent_count"] == 0, f"the repair of {dead_id}")
+    assert_contents(cluster.connect("volume"), contents)
+
+
 def test_machine_without_working_disks_still_counts(tmp_path):
     with install_fleet(tmp_path) as fleet:
         fleet.stop_roles("server-1", "storage")

@@ -33,11 +33,7 @@ def connect_volume(start_cluster):
     return cluster, cluster.connect("volume")
 
 
-@pytest.mark.parametrize("is_power_loss", [
-    False,
-    pytest.param(True, marks=pytest.mark.xfail(
-        raises=ReadTimeout, strict=True, reason="Nothing tells a power loss from a rollback.")),
-])
+@pytest.mark.parametrize("is_power_loss", [False, True])
 def test_restarted_server_serves_reads(start_cluster, erase_runtime_files, is_power_loss):
     cluster, handle = connect_volume(start_cluster)
     block = os.urandom(BLOCK_SIZE)
@@ -50,8 +46,8 @@ def test_restarted_server_serves_reads(start_cluster, erase_runtime_files, is_po
     assert read_block(handle) == block
 
 
-def test_rolled_back_server_waits_for_the_dead_one(start_cluster):
-    cluster, handle = connect_volume(start_cluster)
+def roll_back_one_of_two_stopped_servers(cluster, handle):
+    """Stops storage-0 and storage-1, and returns the acknowledged block that the latter loses."""
     handle.pwrite(os.urandom(BLOCK_SIZE), 0)
     cluster.wait_until_healthy()
     directory, image = cluster.directory / "storage-1", cluster.directory / "image"
@@ -63,8 +59,23 @@ def test_rolled_back_server_waits_for_the_dead_one(start_cluster):
     cluster.kill_processes("storage-0", "storage-1")
     shutil.rmtree(directory)
     image.rename(directory)
+    return block
+
+
+def test_rolled_back_server_catches_up_from_the_running_one(start_cluster):
+    cluster, handle = connect_volume(start_cluster)
+    block = roll_back_one_of_two_stopped_servers(cluster, handle)
+    cluster.start_process("storage-1")
+    assert read_block(handle) == block
+
+
+def test_rolled_back_server_waits_for_a_second_restarted_one(start_cluster, erase_runtime_files):
+    cluster, handle = connect_volume(start_cluster)
+    block = roll_back_one_of_two_stopped_servers(cluster, handle)
+    cluster.kill_processes("storage-2")
+    erase_runtime_files()
     cluster.start_process("storage-1")
     with pytest.raises(ReadTimeout):
         read_block(handle)
-    cluster.start_process("storage-0")
+    cluster.start_process("storage-2")
     assert read_block(handle) == block

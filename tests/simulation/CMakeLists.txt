@@ -25,12 +25,7 @@ add_sharded_test(simulation_harness simulation_test 96)
 add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)
 add_test(NAME simulation_determinism COMMAND simulate --count 10 --check-determinism)
-# An expected failure: journal/seed-32713-acknowledged-copy-is-reverted.md. It is not strict,
-# because any change of the schedule changes the seed's run.
-add_test(NAME simulation_seeds_reverted_copy COMMAND simulate --seed 32713)
-set_tests_properties(simulation_seeds_reverted_copy PROPERTIES PASS_REGULAR_EXPRESSION
-                     "copy_count=2, expected=3: extent=1/0 index=1 version=73.15;passed=1 failed=0")
-# Likewise for journal/seed-74994-block-changes-under-owner.md.
+# An expected failure: journal/seed-74994-block-changes-under-owner.md.
 add_test(NAME simulation_seeds_changed_block COMMAND simulate --seed 74994)
 set_tests_properties(simulation_seeds_changed_block PROPERTIES PASS_REGULAR_EXPRESSION
                      "block_index=2 changed under its owner;passed=1 failed=0")

@@ -1,4 +1,4 @@
-// A journal position outside the disk tells a restart from a rollback; see docs/protocol.md.
+// A journal position outside the disk tells a restart from a rollback; see docs/synchronization.md.
 
 #include "simulation/scripted_extent.h"
 
@@ -7,15 +7,15 @@ namespace {
 
 constexpr Generation kWriter{5};
 constexpr uint8_t kSavedValue = 1;
-constexpr uint8_t kVisibleValue = 2;
+constexpr uint8_t kLatestValue = 2;
 
 class ContinuityTest : public ScriptedExtentTest {
  protected:
   ContinuityTest()
       : ScriptedExtentTest({.maximum_disk_latency = 5ms, .keeps_runtime_files = true}) {}
 
-  /// Runs `script` after a write that only `restarted` and a stopped server hold. The members below
-  /// have the state from before that write.
+  /// Runs `script` after a write that `restarted`, a stopped server and a failed disk hold. The
+  /// members below have the state from before that write.
   void run_beside_outage(const std::function<Task<Result<void>>(VolumeClient&)>& script) {
     run_client([&](VolumeClient& client) -> Task<Result<void>> {
       EVAC_CO_TRY(co_await create_extent(client));
@@ -23,28 +23,30 @@ class ContinuityTest : public ScriptedExtentTest {
       restarted = entry.current[0];
       old_image = get_image(restarted);
       old_files = get_server(restarted).get_runtime_files();
-      EVAC_CO_TRY(co_await stop_server_after_visible_write(client));
+      EVAC_CO_TRY(co_await lose_peers_after_write(client));
       co_return co_await script(client);
     });
   }
 
-  Task<Result<void>> stop_server_after_visible_write(VolumeClient& client) {
-    for (const DiskId disk : {entry.current[1], restarted}) {
-      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kVisibleValue, 2));
-    }
+  Task<Result<void>> lose_peers_after_write(VolumeClient& client) {
+    EVAC_CO_TRY(
+        co_await write_replicas(client, map.find_entry(extent)->current, kWriter, kLatestValue, 2));
     get_server(entry.current[1]).stop_process(StopKind::power_loss);
+    fail_third_member();
     co_return {};
   }
 
-  static Task<Result<void>> expect_visible_value(VolumeClient& client) {
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kVisibleValue);
+  void fail_third_member() { cluster.inject_faults(get_slot(entry.current[2]), {.fail = true}); }
+
+  static Task<Result<void>> expect_latest_value(VolumeClient& client) {
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kLatestValue);
     co_return {};
   }
 
   Task<Result<void>> expect_wait_for_offline_member(VolumeClient& client) {
     EXPECT_FALSE(co_await run_with_timeout(30s, read_value(client)));
     get_server(entry.current[1]).start_process();
-    co_return co_await expect_visible_value(client);
+    co_return co_await expect_latest_value(client);
   }
 
   /// Drains a member. Kills its replacement, `restarted`, and a member that stays, as soon as the
@@ -67,18 +69,17 @@ class ContinuityTest : public ScriptedExtentTest {
 
 TEST_F(ContinuityTest, ServesAndRepairsAfterRestartsBesideDeadServer) {
   run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
-    for (const DiskId disk : {restarted, entry.current[2], restarted}) {
-      co_await restart_server(client, disk);
-      EVAC_CO_TRY(co_await expect_visible_value(client));
-    }
-    EVAC_CO_TRY(co_await client.get_controllers().call(UpdateSettingsRequest{.grace_period = 1s}));
+    database.set_conditions({.read_only_key = make_page_key(extent)});
+    for (int count = 0; count < 3; ++count) co_await restart_server(client, restarted);
+    database.set_conditions({});
     co_await wait_until_replaced(entry.current[1]);
-    co_return co_await expect_visible_value(client);
+    co_return co_await expect_latest_value(client);
   });
 }
 
-TEST_F(ContinuityTest, ServesAfterRestartsOfAnUnverifiedTargetOfAnotherExtent) {
+TEST_F(ContinuityTest, IsVerifiedAfterRestartsOfAnUnverifiedTargetOfAnotherExtent) {
   run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
+    database.set_conditions({.read_only_key = make_page_key(extent)});
     ExtentId other = extent;
     for (int index = 0; map.find_entry(other)->has_member(restarted) ||
                         map.find_entry(other)->has_member(entry.current[2]);
@@ -94,7 +95,7 @@ TEST_F(ContinuityTest, ServesAfterRestartsOfAnUnverifiedTargetOfAnotherExtent) {
     co_await sleep_for(kStartTime);
     for (int count = 0; count < 2; ++count) {
       co_await restart_server(client, restarted);
-      EVAC_CO_TRY(co_await run_with_timeout(30s, expect_visible_value(client)));
+      EXPECT_TRUE(EVAC_CO_TRY(co_await read_replica(client, restarted)).status.is_verified);
     }
     co_return {};
   });
@@ -103,10 +104,11 @@ TEST_F(ContinuityTest, ServesAfterRestartsOfAnUnverifiedTargetOfAnotherExtent) {
 TEST_F(ContinuityTest, ServesAfterRestartAtCutover) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_extent(client));
-    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kVisibleValue));
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kLatestValue));
     EVAC_CO_TRY(co_await kill_servers_at_cutover(client));
+    fail_third_member();
     get_server(restarted).start_process();
-    co_return co_await run_with_timeout(30s, expect_visible_value(client));
+    co_return co_await run_with_timeout(30s, expect_latest_value(client));
   });
 }
 
@@ -114,6 +116,7 @@ TEST_F(ContinuityTest, ServesEmptyExtentAfterRestartAtCutover) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_extent(client));
     EVAC_CO_TRY(co_await kill_servers_at_cutover(client));
+    fail_third_member();
     get_server(restarted).start_process();
     EXPECT_EQ(EVAC_CO_TRY(co_await run_with_timeout(30s, read_value(client))), 0);
     co_return {};
@@ -128,7 +131,7 @@ TEST_F(ContinuityTest, WaitsAfterRollbackToTheTransitionAndFurtherRestart) {
     old_image = get_image(restarted);
     for (const DiskId disk : {entry.current[1], restarted}) get_server(disk).start_process();
     co_await sleep_for(kStartTime);
-    EVAC_CO_TRY(co_await stop_server_after_visible_write(client));
+    EVAC_CO_TRY(co_await lose_peers_after_write(client));
     co_await restart_server(client, restarted, old_image);
     co_await restart_server(client, restarted);
     co_return co_await expect_wait_for_offline_member(client);
@@ -140,7 +143,7 @@ TEST_F(ContinuityTest, AcceptsCommitThatCompletedAfterTheLastRecordedOne) {
     get_server(restarted).stop_process(StopKind::kill);
     get_server(restarted).get_runtime_files() = old_files;
     get_server(restarted).start_process();
-    co_return co_await expect_visible_value(client);
+    co_return co_await expect_latest_value(client);
   });
 }
 
@@ -154,11 +157,13 @@ TEST_F(ContinuityTest, WaitsAfterRollbackAndFurtherRestart) {
 
 TEST_F(ContinuityTest, WaitsAfterRollbackTogetherWithTheFileOfAnEarlierProcess) {
   run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
+    database.set_conditions({.read_only_key = make_page_key(extent)});
     co_await restart_server(client, restarted);
     Machine& server = get_server(restarted);
     server.stop_process(StopKind::power_loss);
     get_image(restarted) = old_image.value();
     server.get_runtime_files() = old_files;
+    database.set_conditions({});
     server.start_process();
     co_return co_await expect_wait_for_offline_member(client);
   });

@@ -74,10 +74,6 @@ TEST_P(SalvageBesideFailureTest, RevivesNoWriteOfAFormerMembership) {
     block_cutover();
     EVAC_CO_TRY(co_await fail_disk(gateway, entry.current[1]));
     co_await restart_with_image(image, GetParam());
-    if (GetParam() == StopKind::power_loss) {
-      EXPECT_FALSE(co_await run_with_timeout(10s, read_value(gateway)));
-      get_server(entry.current[1]).start_process();
-    }
     co_await expect_reads(owner, kAcknowledgedValue);
     co_return {};
   });

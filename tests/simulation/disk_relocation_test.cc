@@ -60,13 +60,16 @@ TEST_F(DiskRelocationTest, RelocatedDiskCatchesUpFromItsPeers) {
   });
 }
 
-TEST_F(DiskRelocationTest, RelocatedDisksConfirmEachOther) {
+TEST_F(DiskRelocationTest, ThreeRelocatedDisksWaitUntilOneIsAccepted) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_extent(client));
     EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kNewValue));
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
     for (DiskSlot& slot : cluster.get_slots()) slot.image.swap(cluster.get_slots().front().image);
     for (Machine& server : cluster.get_servers()) server.start_process();
+    EXPECT_FALSE(co_await run_with_timeout(20s, read_value(client)));
+    EVAC_CO_TRY(
+        co_await call_replica(client, entry.current[0], Generation::none, AcceptSalvageRequest{}));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kNewValue);
     co_return {};
   });

@@ -114,8 +114,9 @@ class ScriptedExtentTest : public ScriptedClusterTest {
     EVAC_CO_TRY(
         co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {entry.current[0]}}));
     const DiskId target = find_other_disk();
-    EVAC_CO_TRY(co_await commit_entry(
-        entry.start_transition({entry.current[1], entry.current[2], target})));
+    ExtentEntry moving = entry.start_transition({entry.current[1], entry.current[2], target});
+    moving.joins.back().revision = database.get_revision();
+    EVAC_CO_TRY(co_await commit_entry(std::move(moving)));
     co_await sleep_for(kStartTime);
     co_return target;
   }

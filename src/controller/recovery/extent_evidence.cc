@@ -258,8 +258,11 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
   // A disk drops the copy that precedes its join, and `latest` may lack the writes of that copy.
   for (const Claim& claim : claims_) {
     const ExtentEntry* stored = find_entry(claim);
-    if (stored == nullptr || latest == nullptr || is_included(context, *latest, claim)) continue;
-    if (is_holder(context, claim)) merge_member_changes(entry, *stored);
+    if (latest == nullptr ||
+        (stored != nullptr ? is_included(context, *latest, claim) : !is_holder(context, claim))) {
+      continue;
+    }
+    if (stored != nullptr && is_holder(context, claim)) merge_member_changes(entry, *stored);
     std::erase_if(entry.joins, [&](const MemberJoin& join) {
       return join.disk == context.source_ids[claim.source_index];
     });

@@ -22,14 +22,14 @@ Result<void> check_volume(const MapState& state, VolumeId id,
   return make_error(ErrorCode::not_found, "volume={} has been purged", id);
 }
 
-/// True if neither the quorum rule nor the union rule can hold again.
+/// True if SynchronizationQuorum::can_synchronize cannot hold unless a failed disk returns.
 bool is_lost(const MapState& state, const ExtentEntry& entry) {
   const auto is_lost_disk = [&](DiskId disk) { return state.find_disk(disk)->is_lost(); };
   return !entry.is_unconfirmed &&
          std::cmp_greater_equal(std::ranges::count_if(entry.current, is_lost_disk), kMajority) &&
-         std::ranges::any_of(entry.get_copy_sets(), [&](const ReplicaSet& disks) {
+         std::ranges::any_of(entry.get_saving_sets(), [&](const DiskList& disks) {
            return std::ranges::all_of(disks, is_lost_disk) &&
-                  (disks != entry.current ||
+                  (!std::ranges::equal(disks, entry.current) ||
                    std::ranges::all_of(entry.synchronized_members, is_lost_disk));
          });
 }

@@ -136,7 +136,6 @@ void BlockCopier::adjust_batch_size(size_t pulled_count, Duration pull_time) {
 }
 
 Task<void> BlockCopier::write_part(std::vector<Block> blocks, BufferBudget::Lease lease) {
-  std::erase_if(blocks, std::not_fn(filter_));
   const size_t block_count = blocks.size();
   Result<void> result = co_await disk_.store->write_blocks(
       extent_, std::move(blocks), job_.priority, get_space_class(), [&] { lease.reset(); });
@@ -150,7 +149,6 @@ Task<void> BlockCopier::write_part(std::vector<Block> blocks, BufferBudget::Leas
 }
 
 Task<Result<void>> BlockCopier::store_blocks(std::vector<Block> blocks) {
-  std::erase_if(blocks, std::not_fn(filter_));
   if (blocks.empty()) co_return {};
   co_return co_await disk_.store->write_blocks(extent_, std::move(blocks), job_.priority,
                                                get_space_class());

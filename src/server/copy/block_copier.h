@@ -9,18 +9,10 @@ namespace evac {
 /// The source reads one batch while this disk writes the previous ones.
 class BlockCopier {
  public:
-  /// Called right before a block is stored. The block is skipped unless it returns true.
-  using BlockFilter = std::function<bool(const Block&)>;
-
   /// The arguments must outlive this object.
   BlockCopier(ShardState& shard, HostedDisk& disk, ExtentId extent, const ObservedEntry& observed,
-              SynchronizationJob& job, BlockFilter filter)
-      : shard_(shard),
-        disk_(disk),
-        extent_(extent),
-        observed_(observed),
-        job_(job),
-        filter_(std::move(filter)) {}
+              SynchronizationJob& job)
+      : shard_(shard), disk_(disk), extent_(extent), observed_(observed), job_(job) {}
 
   /// Fetches `indices` in order and stores them durably, except those that `source` cannot read.
   /// Fails with ErrorCode::retry if the job is paused, has no waiter or prefers another source, and
@@ -46,7 +38,6 @@ class BlockCopier {
   ExtentId extent_;
   const ObservedEntry& observed_;
   SynchronizationJob& job_;
-  BlockFilter filter_;
   size_t batch_blocks_ = shard_.copy_target.get_first_batch_blocks();
   /// The last batch shared a slow link with a more urgent copy.
   bool is_yielding_ = false;

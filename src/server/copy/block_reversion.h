@@ -1,26 +1,23 @@
 #pragma once
 
 #include "protocol/table_set.h"
-#include "server/shard_state.h"
+#include "server/copy/synchronization_context.h"
 
-/// A reversion replaces a version that was neither saved nor visible with a
-/// lower one; see "Reversion" in docs/protocol.md.
+/// A reversion replaces a version that was never saved with a lower one; see "Reversion" in
+/// docs/synchronization.md. The replica must then synchronize again, so a function that has
+/// reverted a block fails with ErrorCode::retry.
 namespace evac {
 
-/// Reverts the blocks of `replica` that are corrupt, or can stem from a former membership, if
-/// `tables`, all of `observed`, permit it. Returns true if there was one. The replica is then
-/// unverified, and must synchronize again.
-Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
-                                         const ObservedEntry& observed, const TableSet& tables);
+/// Reverts the corrupt blocks of the replica that are above the read floor of `tables`.
+Task<Result<void>> revert_corrupt_blocks(const SynchronizationContext& context,
+                                         const TableSet& tables);
 
-/// Erases the disproved blocks of salvaged members from `tables`, and those of `replica` from its
-/// disk. If it has one, the error is ErrorCode::retry. Fails with ErrorCode::unavailable if a
-/// salvaged version is ambiguous (Quorum::is_ambiguous).
-Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
-                                           const ObservedEntry& observed, TableSet& tables);
+/// Erases the disproved blocks of salvaged members from `tables`, and reverts those of the replica.
+/// Fails with ErrorCode::unavailable if a salvaged version is ambiguous.
+Task<Result<void>> revert_disproved_blocks(const SynchronizationContext& context, TableSet& tables);
 
-/// Sets the `reversion_revision` of `replica` once its reversions have ended. A synchronization
-/// calls it before it requests tables.
-Task<Result<void>> complete_reversion(ShardState& shard, const HostedDisk& disk, Replica& replica);
+/// Leaves TrustState::reverting once the store has ended the reversions. A synchronization calls it
+/// before it requests tables.
+Task<Result<void>> complete_reversion(const SynchronizationContext& context);
 
 }  // namespace evac

@@ -40,10 +40,10 @@ Task<std::vector<MissingBlock>> find_missing_blocks(
   for (size_t compared_count = 0; const uint32_t index : indices) {
     if (++compared_count % kBlocksPerRound == 0) co_await yield_round();
     const BlockInfo local = get_local_block(index);
-    const Quorum quorum = tables.get_quorum(entry, index);
+    const SynchronizationQuorum quorum = tables.get_quorum(entry, index);
     MissingBlock missing{
         index, is_exhaustive ? quorum.get_exhaustive_floor() : quorum.get_synchronization_floor()};
-    // Under the quorum rule a higher version is neither saved nor visible. It can stem from a write
+    // A version above the read floor is not saved. It can stem from a write
     // that this disk refused for lack of space, which copying would move into the reserve.
     if (quorum.get_read_floor() && local.version >= missing.floor &&
         local.state != BlockState::corrupt) {

@@ -29,7 +29,7 @@ struct MissingBlock {
 };
 
 /// Compares the local blocks with the tables. `source_order` ranks the peers, best first.
-/// `is_exhaustive` selects Quorum::get_exhaustive_floor.
+/// `is_exhaustive` selects SynchronizationQuorum::get_exhaustive_floor.
 Task<std::vector<MissingBlock>> find_missing_blocks(
     const ExtentEntry& entry, const TableSet& tables,
     const std::function<BlockInfo(uint32_t)>& get_local_block, const DiskList& source_order,

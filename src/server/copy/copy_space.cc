@@ -9,7 +9,7 @@ enum class SpaceNeed : uint8_t {
   required,
   /// This replica can have held the version before a rollback, so its hole proves nothing.
   unverified,
-  /// The version was never saved and this replica has never held it, but reads return it.
+  /// The version was never saved and this replica has never held it, but a read must save it.
   unsaved,
   /// The version was never saved, only one member holds it, and this replica never has.
   refused,
@@ -32,9 +32,9 @@ SpaceNeed classify_block(const HostedDisk& disk, const Replica& replica, const T
   const BlockInfo local = disk.store->get_block_info(replica.extent, block.index);
   if (local.state != BlockState::zero || block.sources[0].block.state == BlockState::zero)
     return SpaceNeed::none;
-  // A visible version stays visible only if every new member takes it.
+  // A saved version stays saved only if every new member takes it.
   if (!contains_disk(replica.entry.current, disk.id)) return SpaceNeed::required;
-  const Quorum quorum = tables.get_quorum(replica.entry, block.index);
+  const SynchronizationQuorum quorum = tables.get_quorum(replica.entry, block.index);
   if (!quorum.find_answer(disk.id)->is_verified) {
     // A write that a set without this disk has saved would keep two copies after the cutover.
     const auto lacks_disk = [&](const ReplicaSet& disks) { return !contains_disk(disks, disk.id); };

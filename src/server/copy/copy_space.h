@@ -15,7 +15,7 @@ struct CopySpace {
 };
 
 /// Reserves space of `space_class` for `missing_blocks`, and erases those from the list that do not
-/// fit and are not required; see "Full disks" in docs/protocol.md.
+/// fit and are not required; see "Full disks" in docs/synchronization.md.
 Result<CopySpace> reserve_copy_space(HostedDisk& disk, const Replica& replica,
                                      const TableSet& tables, SpaceClass space_class,
                                      std::vector<MissingBlock>& missing_blocks);

@@ -38,7 +38,7 @@ class Restoration {
 
   Task<Result<void>> run() {
     co_await collect_tables(shard_.view.get_cluster().extent_blocks);
-    const Quorum quorum = tables_.get_quorum(observed_.entry);
+    const SynchronizationQuorum quorum = tables_.get_quorum(observed_.entry);
     if (!quorum.get_read_floor()) {
       co_await shard_.directory.refresh_locations(observed_.entry.get_members());
     }
@@ -161,12 +161,10 @@ bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision r
 }
 
 Result<void> check_former_copy(const HostedDisk& disk, ExtentId extent) {
-  const auto found = disk.former_copies.find(extent);
-  if (found == disk.former_copies.end() || !found->second->observed.entry.has_member(disk.id)) {
-    return {};
-  }
+  if (!disk.refused_joins.contains(extent)) return {};
   return make_error(ErrorCode::io_error,
-                    "{} keeps a former copy of extent={}, which has lost blocks", disk.id, extent);
+                    "{} keeps a former copy of extent={}, which can be the last one of a block",
+                    disk.id, extent);
 }
 
 std::optional<GetTableRequest::Response> make_former_copy_table(const ShardState& shard,
@@ -176,12 +174,13 @@ std::optional<GetTableRequest::Response> make_former_copy_table(const ShardState
       check_former_copy(*disk, header.extent)) {
     return std::nullopt;
   }
-  const ExtentEntry& entry = disk->former_copies.at(header.extent)->observed.entry;
+  const ExtentEntry& entry = disk->refused_joins.at(header.extent);
   if (entry.epoch != header.epoch) return std::nullopt;
   // A disk that the map shows as synchronized was rolled back.
   return GetTableRequest::Response{
       .status = {.map_revision = shard.view.get_revision(),
-                 .peer_start_revision = disk->start_revision},
+                 .peer_start_revision = disk->start_revision,
+                 .generation = shard.view.get_generation(header.extent.volume)},
       .is_salvaged = contains_disk(entry.current, disk->id) ||
                      contains_disk(entry.synchronized_members, disk->id)};
 }

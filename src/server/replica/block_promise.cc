@@ -15,8 +15,8 @@ Version get_block_promise(const ShardView& view, const HostedDisk& disk, const R
                           uint32_t index) {
   const Generation generation = view.get_generation(replica.extent.volume);
   // This exceeds every promise that a restart has erased, and every ballot of an earlier epoch.
-  Version promise =
-      make_first_ballot(generation, std::max(replica.peer_start_revision, replica.entry_revision));
+  Version promise = make_first_ballot(
+      generation, std::max(replica.get_peer_start_revision(), replica.entry_revision));
   const Version stored = disk.store->get_block_info(replica.extent, index).version;
   if (is_fenced_version(stored, generation)) promise = std::max(promise, stored);
   const auto found = replica.promises.find(index);

@@ -1,6 +1,7 @@
 #include "server/replica/block_resolver.h"
 
 #include "base/backoff.h"
+#include "map/synchronization_quorum.h"
 #include "protocol/copy_messages.h"
 #include "protocol/replica_round.h"
 #include "server/replica/member_replacement.h"
@@ -274,7 +275,7 @@ class ResolutionAttempt {
   bool is_volume_settled_;
   /// After `collect_versions`, those that `quorum_` has a response of.
   DiskList members_;
-  std::optional<Quorum> quorum_;
+  std::optional<SynchronizationQuorum> quorum_;
   Version highest_promise_;
   bool is_index_filling_ = false;
   std::optional<ReplicaRound::Failure> blocking_failure_;

@@ -13,7 +13,7 @@ constexpr Duration kRefusalDelay = 100ms;
 bool needs_eviction(DiskId disk, const Replica& replica) {
   // A drain would not replace it during a pause, or without a target in its rack.
   if (replica.has_write_error) return contains_disk(replica.entry.get_write_set(), disk);
-  return !replica.is_verified && !replica.unverified_blocks.empty() && !replica.entry.is_moving();
+  return replica.get_trust().is_partly_verified() && !replica.entry.is_moving();
 }
 
 }  // namespace

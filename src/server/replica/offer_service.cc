@@ -51,15 +51,7 @@ Result<OfferEntryRequest::Response> OfferService::accept_offer(const OfferEntryR
     return make_error(ErrorCode::retry, "the rejoin of extent={} has to come from the map",
                       header.extent);
   }
-  // After a restart, the replica's blocks would otherwise seem to precede its membership.
-  if (!disk->replicas.contains(header.extent) &&
-      !disk->mirror.raise_offer_revision(header.map_revision)) {
-    return make_error(ErrorCode::retry, "{} cannot record the offer of extent={}", disk->id,
-                      header.extent);
-  }
-  disk->apply_entry(header.extent, request.entry, header.map_revision, true);
-  Replica& replica = *disk->replicas.at(header.extent);
-  replica.offer_revision = std::max(replica.offer_revision, header.map_revision);
+  disk->apply_offer(header.extent, request.entry, header.map_revision);
   return OfferEntryRequest::Response{};
 }
 

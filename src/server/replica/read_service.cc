@@ -92,7 +92,8 @@ Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRange
   BlockStore& store = *target.disk->store;
   const ExtentId extent = request.header.extent;
   response.is_rotational = store.get_device().get_properties().is_rotational;
-  response.status.is_verified = target.replica->are_blocks_verified(request.index, block_count);
+  response.status.is_verified =
+      target.replica->get_trust().are_blocks_verified(request.index, block_count);
   // Clients repeat their reads until two replicas are verified, which would saturate the disk.
   if (!response.status.is_verified && target.disk->expedite_verification(extent) &&
       !request.is_version_only) {
@@ -111,7 +112,7 @@ Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRange
     response.status = target.make_status();
     if (target.is_stale()) co_return response;
     response.status.is_verified =
-        was_verified && target.replica->are_blocks_verified(request.index, block_count);
+        was_verified && target.replica->get_trust().are_blocks_verified(request.index, block_count);
     if (blocks.size() < block_count && !response.is_cancelled) target.disk->degraded.notify_all();
   }
   response.answers.resize(block_count);
@@ -137,7 +138,7 @@ Task<Result<PrefetchBlocksRequest::Response>> ReadService::prefetch_blocks(
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
   EVAC_CO_TRY(validate_blocks(shard_.view, request.first_index, request.block_count,
                               PrefetchBlocksRequest::kMaximumBlocks));
-  if (!target.is_stale() && target.replica->is_verified) {
+  if (!target.is_stale() && target.replica->get_trust().is_verified()) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());
     ++target.disk->client_request_count;
     co_await read_ahead_.prefetch_blocks(*target.disk, target.extent, request.first_index,

@@ -71,9 +71,9 @@ Result<void> RequestTarget::revalidate() const {
 
 ReplicaStatus RequestTarget::make_current_status() const {
   EVAC_CHECK(replica != nullptr);
-  return {.is_verified = replica->is_verified,
+  return {.is_verified = replica->get_trust().is_verified(),
           .map_revision = shard->view.get_revision(),
-          .peer_start_revision = replica->peer_start_revision,
+          .peer_start_revision = replica->get_peer_start_revision(),
           .queue_length = disk->store->get_statistics().client_queue_length,
           .is_flagged = disk->instruction.is_flagged,
           .is_slow = disk->instruction.is_slow || disk->monitor.is_stalled() ||

@@ -82,12 +82,12 @@ Task<Result<PrepareBlockRequest::Response>> ResolutionService::prepare_block(
   PrepareBlockRequest::Response response{target.make_status()};
   if (target.is_stale()) co_return response;
   const BlockStore& store = *target.disk->store;
-  response.status.is_verified = target.replica->are_blocks_verified(request.index, 1);
+  response.status.is_verified = target.replica->get_trust().are_blocks_verified(request.index, 1);
   response.version = store.get_block_info(target.extent, request.index).version;
   response.promise = promise;
   response.ballot_state =
       get_ballot_state(shard_.view, *target.disk, *target.replica, request.index, response.version);
-  response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
+  response.is_salvaged = !target.replica->get_trust().is_verified() && store.is_salvaged();
   response.is_index_filling = store.get_trim_pressure() == TrimPressure::index_space;
   co_return response;
 }
@@ -99,8 +99,7 @@ Task<Result<AcceptBlockRequest::Response>> ResolutionService::accept_block(
   if (target.is_stale()) co_return AcceptBlockRequest::Response{target.make_status()};
   EVAC_CO_TRY(check_intact(request.block));
   const Block& block = request.block;
-  if (!request.is_agreed)
-    EVAC_CO_TRY(check_write_back(shard_.view, *target.disk, *target.replica, block));
+  EVAC_CO_TRY(check_write_back(shard_.view, *target.disk, *target.replica, block));
   const ReplicaStatus status = EVAC_CO_TRY(
       co_await store_blocks(target, std::vector(1, block), Generation::none,
                             request.is_optional ? SpaceClass::client : SpaceClass::repair));

@@ -44,8 +44,7 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   EVAC_CO_TRY(validate_index(shard_.view, request.first_index));
   if (!target.is_stale()) {
     Replica& replica = *target.replica;
-    replica.peer_start_revision =
-        std::max(replica.peer_start_revision, request.peer_start_revision);
+    replica.raise_peer_start_revision(request.peer_start_revision);
     const uint64_t last_sequence = shard_.write_sequence;
     const DiskMonitor& monitor = target.disk->monitor;
     while (!request.is_estimate &&
@@ -64,8 +63,9 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
                                                shard_.view.get_cluster().extent_blocks));
   const BlockStore& store = *target.disk->store;
   response.summary = store.get_summary(request.header.extent);
-  response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
-  response.is_relocated = !target.replica->is_verified && store.is_relocated();
+  response.is_salvaged = !target.replica->get_trust().is_verified() && store.is_salvaged();
+  response.is_relocated = !target.replica->get_trust().is_verified() && store.is_relocated();
+  response.is_joining = target.replica->get_trust().get_state() == TrustState::joining;
   response.has_all_versions = target.replica->synchronized_epoch == request.header.epoch;
   const Version fence = target.replica->entry.fence.version;
   response.has_write_below_fence =
@@ -81,7 +81,7 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
         request.block_count, shard_.view.get_cluster().extent_blocks - request.first_index);
     response.blocks = store.get_table(request.header.extent, request.first_index, block_count);
     response.status.is_verified =
-        target.replica->are_blocks_verified(request.first_index, block_count);
+        target.replica->get_trust().are_blocks_verified(request.first_index, block_count);
   }
   mask_retained_blocks(response.blocks, *target.disk, *target.replica);
   co_return response;

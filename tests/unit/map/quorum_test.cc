@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <map>
-
 namespace evac::quorum_test {
 namespace {
 
@@ -24,16 +22,6 @@ Quorum make_quorum(const ExtentEntry& entry, std::initializer_list<DiskId> disks
   Quorum quorum(entry);
   for (const DiskId disk : disks) quorum.record_answer({disk, kNew, is_verified});
   return quorum;
-}
-
-Quorum::PresenceLookup make_lookup(const std::map<DiskId, DiskPresence>& presence) {
-  return [presence](DiskId disk) {
-    return presence.contains(disk) ? presence.at(disk) : DiskPresence::online;
-  };
-}
-
-bool can_synchronize(const Quorum& quorum, const std::map<DiskId, DiskPresence>& presence) {
-  return quorum.can_synchronize(make_lookup(presence));
 }
 
 TEST(QuorumTest, SavesWriteOnlyOnAllThreeReplicas) {
@@ -77,24 +65,6 @@ TEST(QuorumTest, TakesReadFloorFromVerifiedMembersOfCurrentOnly) {
   EXPECT_EQ(quorum.get_read_floor(), kOld);
 }
 
-TEST(QuorumTest, CountsLaterWriteButNoBallotAsAgreement) {
-  const ExtentEntry entry = make_stable_entry();
-  Quorum quorum = make_quorum(entry, {kB}, true);
-  quorum.record_answer({kA, kOld, true});
-  EXPECT_TRUE(quorum.is_agreed(kOld));
-  quorum.record_answer({kB, make_first_ballot(Generation{kOld.major + 1}, Revision{1}), true});
-  EXPECT_FALSE(quorum.is_agreed(kOld));
-}
-
-TEST(QuorumTest, RaisesProposalFloorToVersionOnTwoOfNext) {
-  const ExtentEntry entry = make_moving_entry();
-  Quorum quorum = make_quorum(entry, {kC, kD}, true);
-  for (const DiskId disk : {kA, kB}) quorum.record_answer({disk, kOld, true});
-  EXPECT_EQ(quorum.get_proposal_floor(), kNew);
-  quorum.record_answer({kD, kOld, true});
-  EXPECT_EQ(quorum.get_proposal_floor(), kOld);
-}
-
 TEST(QuorumTest, DiscardsAnswerSentBeforeRestartThatPeerKnows) {
   const ExtentEntry entry = make_stable_entry();
   Quorum quorum(entry);
@@ -103,72 +73,6 @@ TEST(QuorumTest, DiscardsAnswerSentBeforeRestartThatPeerKnows) {
   EXPECT_FALSE(quorum.has_read_quorum());
   quorum.record_answer({kA, kNew, true, Revision{10}, Revision{10}});
   EXPECT_TRUE(quorum.has_read_quorum());
-}
-
-TEST(QuorumTest, SynchronizesFromUnverifiedMembersOnlyIfMissingOneIsRecordedAbsent) {
-  const ExtentEntry entry = make_stable_entry();
-  const Quorum quorum = make_quorum(entry, {kB, kC}, false);
-  EXPECT_FALSE(can_synchronize(quorum, {}));
-  EXPECT_TRUE(can_synchronize(quorum, {{kA, DiskPresence::offline}}));
-  EXPECT_TRUE(can_synchronize(make_quorum(entry, {kB, kC}, true), {}));
-}
-
-TEST(QuorumTest, SynchronizesFromSoleSurvivorOnlyIfBothOthersHaveFailed) {
-  const ExtentEntry entry = make_stable_entry();
-  const Quorum quorum = make_quorum(entry, {kC}, true);
-  EXPECT_FALSE(can_synchronize(quorum, {{kA, DiskPresence::failed}, {kB, DiskPresence::offline}}));
-  EXPECT_TRUE(can_synchronize(quorum, {{kA, DiskPresence::failed}, {kB, DiskPresence::failed}}));
-}
-
-TEST(QuorumTest, NeedsSurvivorOfRetainedSet) {
-  const ExtentEntry entry = make_moving_entry().start_transition({kA, kB, kE});
-  const std::map<DiskId, DiskPresence> presence = {
-      {kB, DiskPresence::failed}, {kC, DiskPresence::failed}, {kD, DiskPresence::failed}};
-  EXPECT_FALSE(can_synchronize(make_quorum(entry, {kA, kE}, true), presence));
-  EXPECT_TRUE(can_synchronize(make_quorum(entry, {kA, kD, kE}, true), presence));
-}
-
-TEST(QuorumTest, NamesOfflineMemberOfCurrentOnlyWithoutQuorum) {
-  const ExtentEntry entry = make_moving_entry();
-  const auto offline = make_lookup({{kA, DiskPresence::offline}, {kD, DiskPresence::offline}});
-  EXPECT_EQ(make_quorum(entry, {kB, kC}, false).find_awaited_member(offline), kA);
-  EXPECT_EQ(make_quorum(entry, {kB, kC}, true).find_awaited_member(offline), DiskId::none);
-  EXPECT_EQ(make_quorum(entry, {kA, kB, kC}, false).find_awaited_member(offline), DiskId::none);
-  const auto failed = make_lookup({{kA, DiskPresence::failed}});
-  EXPECT_EQ(make_quorum(entry, {kB, kC}, false).find_awaited_member(failed), DiskId::none);
-}
-
-TEST(QuorumTest, IsExhaustiveOnlyIfEverySilentMemberHasFailed) {
-  const ExtentEntry entry = make_moving_entry();
-  const Quorum quorum = make_quorum(entry, {kA, kB, kC}, true);
-  EXPECT_FALSE(quorum.is_exhaustive(make_lookup({{kD, DiskPresence::offline}})));
-  EXPECT_TRUE(quorum.is_exhaustive(make_lookup({{kD, DiskPresence::failed}})));
-}
-
-TEST(QuorumTest, LowersExhaustiveFloorOnlyBelowVersionThatWasNeverSaved) {
-  const ExtentEntry entry = make_stable_entry();
-  Quorum quorum(entry);
-  quorum.record_answer({kA, kNew, true});
-  EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
-  quorum.record_answer({kB, kOld, false});
-  EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
-  quorum.record_answer({kB, kOld, true});
-  EXPECT_EQ(quorum.get_exhaustive_floor(), kOld);
-  EXPECT_EQ(quorum.get_synchronization_floor(), kNew);
-  quorum.record_answer({kB, kOld, false});
-  quorum.record_answer({kC, kNew, false});
-  EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
-  quorum.record_answer({kC, kOld, false});
-  EXPECT_EQ(quorum.get_exhaustive_floor(), kOld);
-}
-
-TEST(QuorumTest, KeepsExhaustiveFloorAtVersionThatNextCanHaveSaved) {
-  const ExtentEntry entry = make_moving_entry();
-  Quorum quorum(entry);
-  quorum.record_answer({kA, kOld, true});
-  quorum.record_answer({kB, kOld, false});
-  for (const DiskId disk : {kC, kD}) quorum.record_answer({disk, kNew, true});
-  EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
 }
 
 }  // namespace
