@@ -8,7 +8,7 @@
 **Cause.** The restarted disk may have been rolled back, and only the dead one could show that no read value is missing.
 
 **Fix.** After each journal commit, and before anything is reported, the server writes the journal's position to a file in
-memory. The next process compares the disk with it; see [Continuity](../docs/protocol.md#continuity). The systemd unit
+memory. The next process compares the disk with it; see [Continuity](../docs/synchronization.md#continuity). The systemd unit
 carries the files over an orderly reboot. A replica uses the proof only where it would otherwise wait, so an ordinary restart
 is still verified by its peers.
 

@@ -98,6 +98,11 @@
 #define OUTAGES 0
 #endif
 
+/* Only the disks of this bit mask fail, and only the others are rolled back. 0 permits all. */
+#ifndef FAILING_DISKS
+#define FAILING_DISKS 0
+#endif
+
 /* One step corrupts every copy, instead of one copy in each step. Needs CORRUPTIONS=3. */
 #ifndef CORRUPTS_ALL
 #define CORRUPTS_ALL 0

@@ -48,6 +48,10 @@
 #ifndef ROLLBACKS
 #define ROLLBACKS 1
 #endif
+/* Each restart of these disks is on another server, so they can be clones. */
+#ifndef RELOCATED_DISKS
+#define RELOCATED_DISKS 0
+#endif
 /* No restart precedes the commit of this epoch. */
 #ifndef RESTART_EPOCH
 #define RESTART_EPOCH 0
@@ -87,6 +91,6 @@ mtype:rule = {
   final_on_all, final_asks_all_members, final_entry_has_generation, final_without_promise,
   final_without_synchronization, final_same_start_revision,
   short_set_needs_witness, witness_for_next, witness_for_retained, witness_is_verified,
-  one_absent_member, copy_highest, data_keyed_by_join, rollback_keeps_join
+  clone_is_no_witness, one_absent_member, copy_highest, data_keyed_by_join, rollback_keeps_join
 };
 #define HAS_RULE(name) (REMOVED_RULE != name)

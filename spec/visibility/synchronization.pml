@@ -3,14 +3,21 @@
 byte synchronized_disks;  /* the members of `next` that reported completion to a controller */
 hidden byte peer, verified_peers;
 
+/* The answering disks that are no possible clones. */
+#define RELIABLE_DISKS(answering, trusted) \
+  ((answering) & ((trusted) | (HAS_RULE(clone_is_no_witness) -> ~RELOCATED_DISKS : 255)))
+
+/* A short set has acknowledged no write, so its two answers suffice even from possible clones. */
 #define HAS_WITNESS(set, answering, trusted) \
-  (((trusted) & (set)) != 0 || HAS_TWO((answering) & (set)) || \
-   ((answering) & (set)) != 0 && !HAS_RULE(witness_is_verified) || \
-   !HAS_RULE(short_set_needs_witness) && COUNT_DISKS(set) == 2)
+  (((trusted) & (set)) != 0 || HAS_TWO(RELIABLE_DISKS(answering, trusted) & (set)) || \
+   (RELIABLE_DISKS(answering, trusted) & (set)) != 0 && \
+     (CONTAINS_ALL(answering, set) || !HAS_RULE(witness_is_verified)) || \
+   COUNT_DISKS(set) == 2 && (CONTAINS_ALL(answering, set) || !HAS_RULE(short_set_needs_witness)))
 
 /* `retained` has the write sets of the one or two preceding epochs of the same transition. */
 #define IS_SUFFICIENT(answering, trusted, E) \
-  (HAS_TWO((trusted) & current_set[E]) || CONTAINS_ALL(answering, current_set[E]) || \
+  (HAS_TWO((trusted) & current_set[E]) || \
+   CONTAINS_ALL(RELIABLE_DISKS(answering, trusted), current_set[E]) || \
    (!HAS_TWO(current_set[E] & ~(answering) & ~failed_disks) || !HAS_RULE(one_absent_member)) && \
    HAS_WITNESS(current_set[E], answering, trusted) && \
    (HAS_WITNESS(write_set[E], answering, trusted) || !HAS_RULE(witness_for_next)) && \
@@ -51,6 +58,9 @@ inline accept_tables(d, E) {
   REPORT_REACHED(completed_value > 0 && CURRENT_ANSWER_COUNT(E) == 1, single_witness);
   REPORT_REACHED(completed_value > 0 && CURRENT_ANSWER_COUNT(E) == 2 &&
                  (synchronization.verified & current_set[E]) == 0, unverified_witnesses);
+  REPORT_REACHED(completed_value > 0 && COUNT_DISKS(write_set[E]) == 2 &&
+                 (RELIABLE_DISKS(synchronization.answered, synchronization.verified) &
+                  write_set[E]) == 0, cloned_short_set);
   synchronization.has_tables = true;
   synchronization.answered = 0;
   synchronization.verified = 0;
