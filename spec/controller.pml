@@ -37,7 +37,8 @@ active proctype run_controllers() {
 end:
   do
   INVARIANT_STEPS
-  :: d_step { TARGET != 0 -> start_transition() }
+  :: d_step { TARGET != 0 && (!REPAIR_ONLY || failure_count + rollback_count == FAILURES + ROLLBACKS) ->
+       start_transition() }
   :: d_step { IS_MOVING(map_epoch) && PENDING_DISKS == 0 -> cut_over() }
   od
 }

@@ -69,9 +69,8 @@ inline complete_expired_write(d) {
   end_stall(d)
 }
 
-#define CAN_ROLL_BACK(d) (rollback_count < ROLLBACKS && !CONTAINS(FAILING_DISKS, d))
 #define CAN_FAIL(d) \
-  (failure_count < FAILURES && IS_SERVED(d) && (FAILING_DISKS == 0 || CONTAINS(FAILING_DISKS, d)))
+  (failure_count < FAILURES && IS_SERVED(d) && (!REPAIR_ONLY || acknowledged_version > 0))
 
 active [DISK_COUNT] proctype inject_faults() {
 end:
@@ -81,8 +80,8 @@ end:
               (stalled_disks == 0 || expired_version == rounds[0].version) -> stall_disk(DISK) }
   :: d_step { CONTAINS(stalled_disks, DISK) -> complete_expired_write(DISK) }
   :: d_step { cold_start_count < COLD_STARTS && DISK == 0 -> restart_cluster() }
-  :: d_step { CAN_ROLL_BACK(DISK) && stored_version[DISK] > 0 -> roll_back_disk(DISK, 0) }
-  :: d_step { CAN_ROLL_BACK(DISK) && stored_version[DISK] > issued_version[0] ->
+  :: d_step { rollback_count < ROLLBACKS && stored_version[DISK] > 0 -> roll_back_disk(DISK, 0) }
+  :: d_step { rollback_count < ROLLBACKS && stored_version[DISK] > issued_version[0] ->
        roll_back_disk(DISK, issued_version[0]) }
   :: d_step { CAN_FAIL(DISK) ->
        failure_count++; stop_shard(DISK);

@@ -98,9 +98,9 @@
 #define OUTAGES 0
 #endif
 
-/* Only the disks of this bit mask fail, and only the others are rolled back. 0 permits all. */
-#ifndef FAILING_DISKS
-#define FAILING_DISKS 0
+/* Disks fail only after an acknowledgement, and transitions follow all failures and rollbacks. */
+#ifndef REPAIR_ONLY
+#define REPAIR_ONLY 0
 #endif
 
 /* One step corrupts every copy, instead of one copy in each step. Needs CORRUPTIONS=3. */

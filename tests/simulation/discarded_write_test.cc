@@ -1,4 +1,4 @@
-// The union rule changes no decision of a takeover, even after several faults.
+// A synchronization changes no decision of a takeover, even after several faults.
 
 #include "simulation/scripted_takeover.h"
 #include "support/journal_damage.h"
@@ -79,6 +79,33 @@ TEST_P(SalvageBesideFailureTest, RevivesNoWriteOfAFormerMembership) {
   });
 }
 
+TEST_F(DiscardedWriteTest, UndecidedWriteThatADrainHasCopiedStaysOnceItIsRead) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await drain_disk(gateway, entry.current[1]));
+    const Connection reader = co_await connect(gateway, "b", true);
+    co_await expect_reads(reader, kAbandonedValue);
+    get_holder().stop_process(StopKind::kill);
+    co_await expect_reads(reader, kAbandonedValue);
+    co_return {};
+  });
+}
+
+TEST_F(DiscardedWriteTest, RestartedNewMemberWithTheOnlyCopyOfAFencedWriteChangesNoRead) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await drain_disk(gateway, entry.current[0]));
+    entry = *map.find_entry(extent);
+    std::ranges::swap(entry.current[0], *std::ranges::find(entry.current, entry.joins.at(0).disk));
+    EVAC_CO_TRY(co_await abandon_write(gateway));
+    co_await fence_volume(other);
+    const Connection reader = co_await connect(other, "b", true);
+    const int value = co_await read_block(reader);
+    co_await restart_server(other, entry.current[0]);
+    get_server(entry.current[1]).stop_process(StopKind::kill);
+    co_await expect_reads(co_await connect(other, "b", true), value);
+    co_return {};
+  });
+}
+
 TEST_F(DiscardedWriteTest, RollbackWithoutStoredEntryBesideRestartRevivesNoWrite) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const auto image = std::make_shared<MemoryDisk>(get_image(entry.current[0]));
@@ -118,7 +145,7 @@ TEST_F(DiscardedWriteTest, WriteOnlyOnASalvagedDiskIsDiscardedByABallot) {
   });
 }
 
-TEST_F(DiscardedWriteTest, UnionBallotTakesNoDisprovedVersion) {
+TEST_F(DiscardedWriteTest, RestartedMembersCopyNoDisprovedVersion) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     constexpr uint8_t kMirroredValue = 3;
     const auto [failed, salvaged, survivor] = entry.current;

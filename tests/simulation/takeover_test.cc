@@ -54,14 +54,6 @@ INSTANTIATE_TEST_SUITE_P(Interleavings, TakeoverRaceTest,
                          testing::Combine(testing::Bool(), testing::Bool(),
                                           testing::Range(0, 600, 50)));
 
-TEST_F(TakeoverTest, DrainDoesNotSpreadAWriteThatOnlyOneReplicaHolds) {
-  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await drain_disk(gateway, entry.current[1]));
-    co_await expect_reads(co_await connect(gateway, "b", true), kAcknowledgedValue);
-    co_return {};
-  });
-}
-
 TEST_F(TakeoverTest, ReplicaStoresOnlyTheBallotThatItHasLastPromised) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const DiskId disk = entry.current[1];
@@ -169,21 +161,7 @@ TEST_F(TakeoverTest, ReadSurvivesTheReturnOfAFailedMemberWithAnUndecidedBallot) 
   });
 }
 
-TEST_F(TakeoverTest, RestartedMemberThatCanHaveRejoinedKeepsNoFencedWriteOfItsOwn) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await drain_disk(gateway, entry.current[0]));
-    entry = *map.find_entry(extent);
-    std::ranges::swap(entry.current[0], *std::ranges::find(entry.current, entry.joins.at(0).disk));
-    EVAC_CO_TRY(co_await abandon_write(gateway));
-    co_await fence_volume(other);
-    co_await restart_server(other, entry.current[0]);
-    get_server(entry.current[1]).stop_process(StopKind::kill);
-    co_await expect_reads(co_await connect(other, "b", true), kAcknowledgedValue);
-    co_return {};
-  });
-}
-
-/// The parameter tells whether the other servers restart too, so that the union rule applies.
+/// The parameter tells whether the other servers restart too, so that none is verified.
 class SalvagedTakeoverTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(, SalvagedTakeoverTest, testing::Bool());

@@ -126,7 +126,8 @@ TEST_F(WitnessTest, SynchronizationTakesTheStartRevisionOfItsSources) {
   run_after_write([&](VolumeClient& client) -> Task<Result<void>> {
     co_await restart_server(client, entry.current[1]);
     const DiskId target = EVAC_CO_TRY(co_await open_transition(client));
-    EVAC_CO_TRY(co_await call_replica(client, target, Generation::none, SynchronizeRequest{.priority = IoPriority::repair}));
+    EVAC_CO_TRY(co_await call_replica(client, target, Generation::none,
+                                      SynchronizeRequest{.priority = IoPriority::repair}));
     const auto source = EVAC_CO_TRY(co_await read_replica(client, entry.current[1]));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_replica(client, target)).status.peer_start_revision,
               source.status.peer_start_revision);
