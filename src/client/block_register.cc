@@ -3,7 +3,6 @@
 #include "client/range_request.h"
 #include "client/read_attempt.h"
 #include "client/resolution_request.h"
-#include "client/write_outcome.h"
 
 namespace evac {
 namespace {
@@ -32,27 +31,6 @@ Task<Result<bool>> attempt_fence_query(ReplicaRound& round, Generation generatio
   }
   if (!is_fenced && round.get_redirect()) co_return std::unexpected(round.describe_failure());
   co_return is_fenced;
-}
-
-/// Records the highest version of each member in `quorum`, which must outlive the round's
-/// responses.
-void request_versions(ReplicaRound& round, uint32_t index, uint32_t block_count, Quorum& quorum) {
-  for (const DiskId disk : round.get_entry().get_active_members()) {
-    send_range_read(round, disk, {{}, index, true, BlockRange::cover_blocks(block_count)},
-                    [&quorum, disk](const ReadRangeRequest::Response& response) {
-                      Version highest;
-                      for (const BlockAnswer& answer : response.answers)
-                        highest = std::max(highest, answer.block.version);
-                      quorum.record_answer(make_answer(disk, response.status, highest));
-                    });
-  }
-}
-
-/// Returns how many replicas have refused a write without storing it.
-size_t count_refusals(const ReplicaRound& round) {
-  return std::ranges::count_if(round.get_failures(), [](const ReplicaRound::Failure& failure) {
-    return is_refusal(failure.error.code);
-  });
 }
 
 }  // namespace
@@ -136,41 +114,24 @@ Task<Result<void>> BlockRegister::resolve_missing_blocks(const BlockOperation& r
                                  .elapsed = read.elapsed,
                                  .timeout_start = read.timeout_start,
                                  .failed_members = read.failed_members};
-        contents[position] = EVAC_CO_TRY(co_await retry_resolution(operation, false)).block;
+        contents[position] = EVAC_CO_TRY(co_await retry_resolution(operation)).block;
         co_return {};
       });
 }
 
 Task<Result<ResolveBlockRequest::Response>> BlockRegister::resolve_block(
-    uint64_t block_number, Generation generation, bool prefers_highest_version) {
+    uint64_t block_number, Generation generation) {
   BlockOperation operation = start_operation(block_number, generation, false);
-  co_return co_await retry_resolution(operation, prefers_highest_version);
+  co_return co_await retry_resolution(operation);
 }
 
 Task<Result<ResolveBlockRequest::Response>> BlockRegister::retry_resolution(
-    BlockOperation& operation, bool prefers_highest_version) {
+    BlockOperation& operation) {
   co_return co_await retrier_.retry_attempts<ResolveBlockRequest::Response>(
       operation, [&](ReplicaRound& round) {
-        return request_resolution(round, context_, {{}, operation.index, prefers_highest_version},
+        return request_resolution(round, context_, {{}, operation.index},
                                   operation.failed_members);
       });
-}
-
-Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Generation generation,
-                                                      Block block, bool& has_all_answers) {
-  BlockOperation operation = start_operation(block_number, generation, true);
-  const auto attempt_search = [&](ReplicaRound& round) -> Task<Result<void>> {
-    Quorum quorum(round.get_entry());
-    request_higher_versions(round, generation, quorum, block);
-    EVAC_CO_TRY(co_await retrier_.wait_for_write_set(operation, round, quorum, Version{}));
-    const TimePoint deadline = get_now() + context_.selector.get_hedge_delay();
-    while (!round.get_pending_disks().empty() && co_await round.wait_for_progress(deadline)) {
-    }
-    has_all_answers = quorum.has_all_answers();
-    co_return {};
-  };
-  EVAC_CO_TRY(co_await retrier_.retry_attempts<void>(operation, attempt_search));
-  co_return block;
 }
 
 Task<Result<ObservedSize>> BlockRegister::query_volume_size(uint64_t known_size_bytes) {
@@ -198,27 +159,6 @@ Task<Result<ObservedSize>> BlockRegister::query_volume_size(uint64_t known_size_
   co_return co_await retrier_.retry_attempts<ObservedSize>(operation, attempt);
 }
 
-Task<Result<Version>> BlockRegister::query_version(uint64_t first_block_number,
-                                                   uint32_t block_count) {
-  BlockOperation operation = start_operation(first_block_number, Generation::none, true);
-  const auto attempt_query = [&](ReplicaRound& round) -> Task<Result<Version>> {
-    Quorum quorum(round.get_entry());
-    request_versions(round, operation.index, block_count, quorum);
-    // One member of the write set can hold a failed write of a client whose clock is ahead. It
-    // would acknowledge a lower version without storing it.
-    EVAC_CO_TRY(co_await retrier_.wait_for_write_set(operation, round, quorum, Version{}));
-    operation.blocking_failure.reset();
-    while (!quorum.has_read_quorum()) {
-      if (round.get_pending_disks().empty() || round.get_redirect()) {
-        co_return std::unexpected(round.describe_failure());
-      }
-      co_await round.wait_for_progress();
-    }
-    co_return std::max(quorum.get_highest_version(), round.get_entry().fence.version);
-  };
-  co_return co_await retrier_.retry_attempts<Version>(operation, attempt_query);
-}
-
 Task<bool> BlockRegister::detect_fence(uint64_t block_number, Generation generation) {
   if (context_.reports.are_reports_current()) co_return false;
   BlockOperation operation = start_operation(block_number, Generation::none, false);
@@ -229,32 +169,6 @@ Task<bool> BlockRegister::detect_fence(uint64_t block_number, Generation generat
   co_return is_fenced.value_or(false);
 }
 
-Task<Result<Finality>> BlockRegister::query_finality(uint64_t block_number, Generation generation) {
-  BlockOperation operation = start_operation(block_number, generation, false);
-  co_return co_await retrier_.retry_attempts<Finality>(operation, [&](ReplicaRound& round) {
-    return attempt_finality_query(round, operation.index, context_.selector.get_hedge_delay());
-  });
-}
-
-Task<Result<void>> BlockRegister::resolve_extent(uint32_t extent_index, Generation generation) {
-  BlockOperation operation =
-      start_operation(layout_.get_block_number({extent_index, 0}), generation, false);
-  const auto attempt = [&](ReplicaRound& round) -> Task<Result<Result<void>>> {
-    const ReplicaSet& current = round.get_entry().current;
-    round.send(context_.selector.rank_disks({current.begin(), current.end()})[0],
-               ResolveExtentRequest{}, [](const auto&) {});
-    co_await round.wait_for_responses();
-    if (round.get_redirect()) co_return std::unexpected(round.describe_failure());
-    Result<void> result;
-    if (!round.get_failures().empty()) result = std::unexpected(round.describe_failure());
-    co_return Result<Result<void>>(std::in_place, result);
-  };
-  const Result<void> result =
-      EVAC_CO_TRY(co_await retrier_.retry_attempts<Result<void>>(operation, attempt));
-  if (!result) std::ignore = co_await cache_.refresh_entry(extent_index);
-  co_return result;
-}
-
 Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, ReadView view) {
   BlockOperation operation = start_operation(get_block_number(range, 0), view.generation, false);
   co_return co_await retrier_.retry_attempts<HoleMap>(operation, [&](ReplicaRound& round) {
@@ -262,30 +176,27 @@ Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, ReadView view
   });
 }
 
-Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t block_count,
-                                        Version version, Buffer data, Generation generation,
-                                        uint64_t sequence_number,
-                                        std::optional<Version>* sent_version,
-                                        bool* has_unanswered_request) {
-  BlockOperation operation = start_operation(first_block_number, generation, true);
+Task<WriteOutcome> BlockRegister::write_run(uint64_t first_block_number, uint32_t block_count,
+   Version version, Buffer data, uint64_t sequence_number) {
+  EVAC_CHECK(version.get_kind() == VersionKind::exclusive);
+  BlockOperation operation = start_operation(first_block_number, version.get_generation(), true);
   operation.sequence_number = sequence_number;
   if (!data.empty()) operation.weight = block_count;
   const WriteRangeRequest request{.blocks =
                                       make_run_blocks(operation.index, block_count, version, data)};
   bool can_be_stored = false;
-  bool is_unanswered = false;
   const Result<void> result =
       co_await retrier_.retry_attempts<void>(operation, [&](ReplicaRound& round) {
-        return attempt_write(operation, round, request, can_be_stored, is_unanswered);
+        return attempt_write(operation, round, request, can_be_stored);
       });
-  if (is_unanswered && has_unanswered_request != nullptr) *has_unanswered_request = true;
-  if (can_be_stored && sent_version != nullptr && !*sent_version) *sent_version = version;
-  co_return result;
+  if (result) co_return WriteAcknowledged{};
+  if (can_be_stored) co_return WriteOutcomeUnknown{result.error()};
+  co_return WriteRejected{result.error()};
 }
 
 Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, ReplicaRound& round,
                                                 const WriteRangeRequest& request,
-                                                bool& can_be_stored, bool& is_unanswered) {
+                                                bool& can_be_stored) {
   // A replica acknowledges all blocks or none, so their quorums are equal.
   const Block& block = request.blocks.front();
   const ExtentEntry& entry = round.get_entry();
@@ -309,19 +220,15 @@ Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, Repli
       co_await retrier_.wait_for_write_set(operation, round, quorum, block.version);
   if (result) co_return result;
   const TimePoint deadline = get_now() + kRefusalTimeout;
-  const auto is_full = [](const ReplicaRound::Failure& failure) {
-    return failure.error.code == ErrorCode::no_space;
+  // A replica that runs out of space can have stored a part of a longer run.
+  const auto is_rejection = [&](const ReplicaRound::Failure& failure) {
+    const ErrorCode code = failure.error.code;
+    return is_refusal(code) || (code == ErrorCode::no_space && request.blocks.size() == 1);
   };
-  const auto needs_all_answers = [&] {
-    return (!can_be_stored && count_refusals(round) > 0) ||
-           (!is_unanswered && std::ranges::any_of(round.get_failures(), is_full));
-  };
-  while (needs_all_answers() && !round.get_pending_disks().empty() &&
-         co_await round.wait_for_progress(deadline)) {
+  while (!can_be_stored && std::ranges::any_of(round.get_failures(), is_rejection) &&
+         !round.get_pending_disks().empty() && co_await round.wait_for_progress(deadline)) {
   }
-  is_unanswered |=
-      !round.get_pending_disks().empty() || !std::ranges::all_of(round.get_failures(), is_full);
-  can_be_stored |= count_refusals(round) < recipients.size();
+  can_be_stored |= std::cmp_less(std::ranges::count_if(round.get_failures(), is_rejection), recipients.size());
   co_return result;
 }
 

@@ -3,7 +3,7 @@
 #include "client/hole_query.h"
 #include "client/operation_retrier.h"
 #include "client/read_ahead.h"
-#include "client/replica_comparison.h"
+#include "client/write_outcome.h"
 #include "protocol/range_messages.h"
 #include "protocol/resolution_messages.h"
 
@@ -52,36 +52,19 @@ class BlockRegister {
   Task<Result<std::vector<Block>>> read(uint64_t first_block_number, ReadView view,
                                         BlockRange range = {},
                                         std::span<std::byte> destination = {});
-  /// Returns `block`, which a read has returned, or the highest unacknowledged write of at most
-  /// `generation` above it. Like a write, it needs every member of the write set.
-  Task<Result<Block>> find_highest_block(uint64_t block_number, Generation generation, Block block,
-                                         bool& has_all_answers);
   /// Returns the largest of `known_size_bytes` and the sizes that a read quorum of the first extent
   /// knows.
   Task<Result<ObservedSize>> query_volume_size(uint64_t known_size_bytes);
-  /// Returns a version that is at least that of every completed operation on a run's blocks, and
-  /// of every write that the write set holds. Like a write, it has absent members replaced.
-  Task<Result<Version>> query_version(uint64_t first_block_number, uint32_t block_count = 1);
-  /// Returns the block's version if no write below `generation` can replace it any more.
-  Task<Result<Finality>> query_finality(uint64_t block_number, Generation generation);
   /// Returns true if a member of the block's extent knows a generation above `generation`. It asks
   /// only if a fence can have completed without this client's knowledge, and waits only briefly.
   Task<bool> detect_fence(uint64_t block_number, Generation generation);
   /// Has a member resolve the block; see ResolveBlockRequest.
   Task<Result<ResolveBlockRequest::Response>> resolve_block(uint64_t block_number,
-                                                            Generation generation,
-                                                            bool prefers_highest_version = false);
-  /// See ResolveExtentRequest.
-  Task<Result<void>> resolve_extent(uint32_t extent_index, Generation generation);
-  /// Writes a run. `data` is `block_count` blocks, or empty for zeros.
-  /// After a failure, any of the blocks can have `version`.
-  /// It is then stored in an empty `sent_version`, unless every replica has refused it.
-  /// `has_unanswered_request` is set if a replica can still receive or execute a failed attempt.
-  /// `sequence_number` is its position in the queue for permits.
-  Task<Result<void>> write(uint64_t first_block_number, uint32_t block_count, Version version,
-                           Buffer data, Generation generation, uint64_t sequence_number,
-                           std::optional<Version>* sent_version = nullptr,
-                           bool* has_unanswered_request = nullptr);
+                                                            Generation generation);
+  /// Writes a run of an ordinary volume under the generation of `version`. `data` is `block_count`
+  /// blocks, or empty for zeros. `sequence_number` is its position in the queue for permits.
+  Task<WriteOutcome> write_run(uint64_t first_block_number, uint32_t block_count, Version version,
+                               Buffer data, uint64_t sequence_number);
   Task<Result<HoleMap>> find_holes(ExtentRange range, ReadView view);
   /// See OperationRetrier::evict_unreachable_member.
   Task<void> evict_unreachable_member(uint32_t extent_index) {
@@ -93,11 +76,9 @@ class BlockRegister {
   /// Fills the absent `contents` of a read.
   Task<Result<void>> resolve_missing_blocks(const BlockOperation& read,
                                             std::span<std::optional<Block>> contents);
-  Task<Result<ResolveBlockRequest::Response>> retry_resolution(BlockOperation& operation,
-                                                               bool prefers_highest_version);
+  Task<Result<ResolveBlockRequest::Response>> retry_resolution(BlockOperation& operation);
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
-                                   const WriteRangeRequest& request, bool& can_be_stored,
-                                   bool& is_unanswered);
+                                   const WriteRangeRequest& request, bool& can_be_stored);
 
   ClientContext& context_;
   VolumeId volume_;

@@ -16,6 +16,7 @@ struct ClientContext {
         is_polled(options.is_polled),
         has_request_deadlines(options.has_request_deadlines),
         resolution_timing(options.resolution_timing),
+        session_timeouts(options.session_timeouts),
         connections(network),
         controllers(connections, options.controllers),
         directory(controllers, connections),
@@ -28,9 +29,13 @@ struct ClientContext {
   bool is_polled;
   bool has_request_deadlines;
   ResolutionTiming resolution_timing;
+  SessionTimeouts session_timeouts;
   RpcClientPool connections;
   ControllerClient controllers;
   ReportProgress reports{controllers};
+  /// See ReportSessionsRequest.
+  Uuid instance;
+  uint64_t report_sequence_number = 0;
   /// By controller.
   SenderHosts hosts = SenderHosts(controllers.get_connections().size());
   DiskDirectory directory;

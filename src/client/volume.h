@@ -6,7 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "runtime/task.h"
+#include "runtime/signal.h"
 
 namespace evac {
 
@@ -24,10 +24,8 @@ struct WriteGate {
   /// Awaited right before each block is written. It never completes if the request was abandoned.
   std::function<Task<void>()> hold_abandoned_write;
   /// Optional. Returns true if the peer still had its connection open at some time after the call.
-  /// Only then does the connection supersede another writer of its client.
+  /// Only then does its session supersede a later session of the same client.
   std::function<Task<bool>()> probe_peer;
-  /// Optional. True while the peer can lack the reply to a write that can take effect.
-  std::function<bool()> has_unanswered_write;
 };
 
 /// An open volume, used on the thread of its VolumeClient. Any number of requests may be in
@@ -42,11 +40,16 @@ class Volume {
   virtual bool is_shared() const = 0;
   /// If true, writes are ErrorCode::permission_denied.
   virtual bool is_read_only() const = 0;
-  /// Precondition: no write is in progress.
+  /// Precondition: no write is in progress. The former gate is not used afterwards.
   virtual void set_write_gate(WriteGate gate) = 0;
-  /// Waits for the writes in progress, and refuses later ones. Once all of a client's handles are
+  /// Waits for the writes in progress, and refuses later ones. Once all of a session's handles are
   /// closed, it no longer owns the volume. A handle that is only destroyed releases nothing.
   virtual Task<void> close() = 0;
+  /// Fails once a handle with an exported token has lost its activation. Its peer must get no
+  /// further error reply: it reconnects with the token, and repeats its requests.
+  virtual Result<void> get_connection_status() const { return {}; }
+  /// Completes once `get_connection_status` fails.
+  virtual Task<void> wait_for_disconnection() { co_await sleep_until(TimePoint::max()); }
 
   /// Returns the bytes as consecutive chunks of at most kBlockSize.
   virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;

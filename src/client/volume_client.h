@@ -12,6 +12,22 @@
 
 namespace evac {
 
+/// How long a session waits for controllers and replicas. No safety property depends on them.
+struct SessionTimeouts {
+  /// For each request of an open. An activation can take kReportLifetime.
+  Duration open = 10s;
+  /// Before an open uses the cached record of its volume.
+  Duration cached_open = 1s;
+  /// The same if that record has a writer, so that the connection could then only read.
+  Duration cached_open_beside_writer = 5s;
+  /// Before a close leaves its release to a background task.
+  Duration release = 2s;
+  /// Before a write that cannot succeed is refused without a controller's response.
+  Duration refused_claim = 10s;
+  /// For the replicas to discard a fenced write, whose outcome is otherwise unknown.
+  Duration discard = 5s;
+};
+
 struct VolumeClientOptions {
   std::vector<std::string> controllers;
   /// How long a request is retried while the cluster cannot serve it.
@@ -21,6 +37,7 @@ struct VolumeClientOptions {
   /// `io_timeout` also limits each read and write as a whole; see RequestDeadlines.
   bool has_request_deadlines = false;
   ResolutionTiming resolution_timing;
+  SessionTimeouts session_timeouts;
 };
 
 struct OpenOptions {
@@ -30,10 +47,13 @@ struct OpenOptions {
   bool is_read_only = false;
   /// Refuses every volume with another result of compute_volume_uuid.
   std::optional<Uuid> volume_uuid;
-  /// See compute_generation_limit.
-  Generation generation_limit = Generation::none;
-  /// Needs a limit. Without it, the opens with one limit count as those of one host.
-  HostCacheId cache_id = HostCacheId::none;
+  /// With a token, the handle is the only connection of its session. Without one (TokenId::none),
+  /// the handles of `client` share a session, which ends with the last of them.
+  SessionToken token;
+  /// No other process uses `token` while this one runs, so the handle is never disconnected.
+  bool is_local_token = false;
+  /// The handle only describes the volume, so its open disturbs no session.
+  bool is_query = false;
 };
 
 /// One thread's connection to a cluster. It must outlive its volumes and their requests.
@@ -43,9 +63,9 @@ class VolumeClient {
                std::shared_ptr<ClusterBinding> binding = std::make_shared<ClusterBinding>());
   ~VolumeClient();
 
-  /// The handles with equal `options.client` share the ownership of a volume. Works without
-  /// controllers for a volume opened before, if its replicas confirm that it still has `name`. A
-  /// handle reads only while its volume has that name.
+  /// Works without controllers for a volume opened before, if its replicas confirm that it still has
+  /// `name`, unless a token needs its activation. A handle reads only while its volume has that
+  /// name.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name, OpenOptions options = {});
 
   /// Waits up to the I/O timeout for the releases that closed handles have started, which the

@@ -29,28 +29,20 @@ BlockRange make_block_range(ByteRange run) {
 }  // namespace
 
 VolumeHandle::~VolumeHandle() {
-  writer_acquisitions_.cancel_all();
-  if (connection_) session_->remove_connection(*connection_, false);
+  if (connection_.is_linked()) session_->remove_connection(connection_, false);
 }
 
 Task<void> VolumeHandle::close() {
   is_closing_ = true;
   while (active_write_count_ > 0) co_await write_ended_.wait();
-  if (!connection_) co_return;
-  writer_acquisitions_.cancel_all();
-  const bool was_releasing = session_->is_releasing();
-  session_->remove_connection(*connection_, true);
-  connection_.reset();
-  if (!was_releasing) co_await session_->wait_for_release();
+  if (!connection_.is_linked()) co_return;
+  session_->remove_connection(connection_, true);
+  co_await session_->wait_for_release();
 }
 
-void VolumeHandle::set_generation_limit(Generation limit, HostCacheId cache_id, Uuid open_id) {
-  connection_->claim.cache_id = cache_id;
-  connection_->claim.open_id = open_id;
-  connection_->claim.generation_limit = limit;
-  apply_generation_limit(connection_->claim, record_);
-  is_fenced_ =
-      is_shared() && limit != Generation::none && connection_->writer->get_generation() >= limit;
+void VolumeHandle::set_write_gate(WriteGate gate) {
+  connection_.gate_tasks.cancel_all();
+  connection_.gate = std::move(gate);
 }
 
 Result<void> VolumeHandle::validate_range(uint64_t offset, uint64_t length) const {
@@ -61,16 +53,7 @@ Result<void> VolumeHandle::validate_range(uint64_t offset, uint64_t length) cons
 }
 
 Result<void> VolumeHandle::validate_write(uint64_t offset, uint64_t length) const {
-  if (is_read_only()) {
-    return make_error(ErrorCode::permission_denied,
-                      "write refused: volume '{}' was opened read-only", record_.name);
-  }
-  if (is_fenced_) {
-    return make_error(ErrorCode::fenced,
-                      "write refused: shared volume '{}' has been fenced since it was attached, or "
-                      "its export name was printed",
-                      record_.name);
-  }
+  if (is_read_only()) return make_read_only_error(record_.name);
   if (is_closing_) {
     return make_error(ErrorCode::invalid_argument, "volume '{}' was closed", record_.name);
   }
@@ -96,11 +79,6 @@ void VolumeHandle::append_runs(ByteRange bytes, bool is_write, RunList& runs) co
   }
 }
 
-Task<Result<void>> VolumeHandle::wait_for_earlier_writes(ByteRange bytes) const {
-  return session_->wait_for_earlier_writes(connection_ ? connection_->number : 0,
-                                           get_first_block(bytes), count_blocks(bytes));
-}
-
 void VolumeHandle::record_progress(Request& request, bool is_write) const {
   if (blocks_.get_retrier().has_waiting_attempts(is_write)) request.record_queue_progress();
 }
@@ -117,7 +95,6 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(Request& request, uint
                                                           std::span<std::byte> destination) {
   EVAC_CO_TRY(validate_range(offset, length));
   const ByteRange bytes{offset, length};
-  EVAC_CO_TRY(co_await wait_for_earlier_writes(bytes));
   blocks_.get_read_ahead().record_request(bytes, get_size());
   RunList runs;
   append_runs(bytes, false, runs);
@@ -130,45 +107,21 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(Request& request, uint
         const auto run_destination = destination.empty()
                                          ? destination
                                          : destination.subspan(run.offset - offset, run.length);
-        std::vector<Block> blocks;
-        ReadLog::ActiveRead logged_read;
-        logged_read.first_block_number = get_first_block(run);
-        if (logs_reads()) session_->start_logged_read(logged_read);
-        // A read that overlaps a takeover is repeated, so that the new owner has settled it.
-        for (std::shared_ptr<VolumeSettler> settler; settler != session_->get_settler();) {
-          settler = session_->get_settler();
-          blocks =
-              EVAC_CO_TRY(co_await settler->read(get_first_block(run), range, run_destination));
-        }
-        if (logs_reads()) session_->complete_logged_read(logged_read, blocks);
+        const uint64_t first_block = get_first_block(run);
+        const ReadView view = EVAC_CO_TRY(co_await session_->prepare_read(
+            connection_, blocks_.get_layout().find_run(first_block, range.count_blocks())));
+        std::vector<Block> blocks =
+            EVAC_CO_TRY(co_await blocks_.read(first_block, view, range, run_destination));
         record_progress(request, false);
         for (uint32_t position = 0; position < blocks.size(); ++position) {
           Buffer& data = blocks[position].data;
-          buffers[get_first_block(run) - get_first_block(bytes) + position] =
+          buffers[first_block - get_first_block(bytes) + position] =
               data.empty() ? get_zero_block().slice(0, range.get_part(position).length)
                            : std::move(data);
         }
         co_return {};
       }));
   co_return buffers;
-}
-
-Task<Result<void>> VolumeHandle::wait_for_writer() {
-  Task<Result<void>> acquisition = session_->acquire_writer(*connection_, gate_);
-  if (!session_->get_deadlines().is_enabled()) co_return co_await acquisition;
-  struct Outcome {
-    Result<void> result;
-    Signal completed;
-  };
-  const auto store_outcome = [](Task<Result<void>> task,
-                                std::shared_ptr<Outcome> outcome) -> Task<void> {
-    outcome->result = co_await task;
-    outcome->completed.notify_all();
-  };
-  const auto outcome = std::make_shared<Outcome>();
-  writer_acquisitions_.spawn(store_outcome(std::move(acquisition), outcome));
-  co_await outcome->completed.wait();
-  co_return outcome->result;
 }
 
 template <typename Function>
@@ -181,21 +134,11 @@ Task<Result<void>> VolumeHandle::run_write(uint64_t offset, uint64_t length,
     write_ended_.notify_all();
   });
   Request request;
-  bool has_started = false;
-  const auto write_as_owner = [&]() -> Task<Result<void>> {
-    if (!connection_->writer) EVAC_CO_TRY(co_await wait_for_writer());
-    EVAC_CO_TRY(connection_->writer->get_status());
-    session_->record_write();
-    has_started = true;
+  const auto prepare_and_write = [&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await session_->prepare_write(connection_));
     co_return co_await execute_writes(request);
   };
-  const Result<void> result =
-      co_await session_->get_deadlines().run_request(request, write_as_owner());
-  // A queued write continues after its timeout, and its success erases the record of a failure.
-  if (has_started && !result && result.error().code == ErrorCode::timeout) {
-    connection_->writer->record_unanswered_write();
-  }
-  co_return result;
+  co_return co_await session_->get_deadlines().run_request(request, prepare_and_write());
 }
 
 Task<Result<void>> VolumeHandle::write_runs(Request& request, RunList runs, Buffer data) {
@@ -204,11 +147,10 @@ Task<Result<void>> VolumeHandle::write_runs(Request& request, RunList runs, Buff
         if (index >= kRunsInParallel) request.restart_timeout();
         const ByteRange run = runs[index];
         const BlockRange range = make_block_range(run);
-        EVAC_CO_TRY(co_await connection_->writer->write(
+        EVAC_CO_TRY(co_await session_->write_patch(connection_,
             get_first_block(run),
             {range.offset, range.length,
-             data.empty() ? data : data.slice(run.offset - runs[0].offset, run.length)},
-            gate_));
+             data.empty() ? data : data.slice(run.offset - runs[0].offset, run.length)}));
         record_progress(request, true);
         co_return {};
       });
@@ -240,15 +182,8 @@ Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) 
 
 Task<Result<void>> VolumeHandle::zero_extent_range(Request& request, ExtentRange range,
                                                    ByteRange bytes) {
-  VolumeWriter& writer = *connection_->writer;
-  if (SharedWriter* shared_writer = writer.get_shared_writer()) {
-    EVAC_CO_TRY(co_await shared_writer->write_range(range, {}, gate_));
-    record_progress(request, true);
-    co_return {};
-  }
-  // Skipping holes keeps the discard of a whole thin volume from storing a version for each block.
-  const std::vector<bool> is_zeroed = EVAC_CO_TRY(co_await writer.find_zeroed_blocks(range));
-  record_progress(request, false);
+  const std::vector<bool> is_zeroed = EVAC_CO_TRY(co_await session_->zero_blocks(connection_, range));
+  record_progress(request, is_shared());
   RunList runs;
   ByteRange contiguous;
   for (uint32_t index = 0; index < range.block_count; ++index) {
@@ -268,7 +203,6 @@ Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t
   EVAC_CO_TRY(validate_range(offset, length));
   const VolumeLayout& layout = blocks_.get_layout();
   const ByteRange bytes{offset, length};
-  EVAC_CO_TRY(co_await wait_for_earlier_writes(bytes));
   const uint64_t first_block = get_first_block(bytes);
   const uint64_t group_count =
       divide_rounding_up(kMaximumExtentsPerAllocationQuery, layout.get_stripe_width());
@@ -279,18 +213,10 @@ Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t
   EVAC_CO_TRY(co_await run_concurrently(
       extents.size(), kExtentsInParallel, [&](size_t extent) -> Task<Result<void>> {
         const ExtentRange range = extents[extent];
-        HoleMap holes;
-        // Like a read, a query that overlaps a takeover is repeated.
-        for (std::shared_ptr<VolumeSettler> settler; settler != session_->get_settler();) {
-          settler = session_->get_settler();
-          holes = EVAC_CO_TRY(co_await settler->find_holes(range));
-        }
-        const Block hole;
+        const ReadView view = EVAC_CO_TRY(co_await session_->prepare_read(connection_, range));
+        const HoleMap holes = EVAC_CO_TRY(co_await blocks_.find_holes(range, view));
         for (uint32_t index = 0; index < range.block_count; ++index) {
-          if (!holes.is_hole[index]) continue;
-          const uint64_t block_number = blocks_.get_block_number(range, index);
-          is_hole[block_number - first_block] = true;
-          if (logs_reads()) session_->log_reads(block_number, {&hole, 1});
+          is_hole[blocks_.get_block_number(range, index) - first_block] = holes.is_hole[index];
         }
         co_return {};
       }));

@@ -8,13 +8,12 @@ namespace evac {
 /// Implements Volume by splitting byte ranges into runs of blocks.
 class VolumeHandle final : public Volume {
  public:
-  /// `generation` is the one that opening the volume allocated.
-  VolumeHandle(std::shared_ptr<VolumeSession> session, VolumeRecord record, Generation generation,
-               Revision revision)
-      : record_(std::move(record)),
+  explicit VolumeHandle(std::shared_ptr<VolumeSession> session)
+      : record_(session->get_record()),
         session_(std::move(session)),
-        blocks_(session_->get_blocks()),
-        connection_(session_->add_connection(record_, generation, revision)) {}
+        blocks_(session_->get_blocks()) {
+    session_->add_connection(connection_);
+  }
   VolumeHandle(const VolumeHandle&) = delete;
   ~VolumeHandle() override;
 
@@ -22,17 +21,16 @@ class VolumeHandle final : public Volume {
   /// Precondition: the volume has grown to `size_bytes`.
   void raise_size(uint64_t size_bytes) { record_.size_bytes = size_bytes; }
 
-  /// Precondition: the handle has neither written nor been closed.
-  void set_generation_limit(Generation limit, HostCacheId cache_id, Uuid open_id);
-
   /// Refuses an invalid write as a whole, before a caller divides it.
   Result<void> validate_write(uint64_t offset, uint64_t length) const;
 
   uint64_t get_size() const override { return record_.size_bytes; }
   bool is_shared() const override { return record_.is_shared; }
-  bool is_read_only() const override { return session_->is_read_only(); }
-  void set_write_gate(WriteGate gate) override { gate_ = std::move(gate); }
+  bool is_read_only() const override { return session_->get_options().is_read_only; }
+  void set_write_gate(WriteGate gate) override;
   Task<void> close() override;
+  Result<void> get_connection_status() const override { return session_->get_connection_status(); }
+  Task<void> wait_for_disconnection() override { return session_->wait_for_disconnection(); }
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
     return measure_request(RequestKind::read, length, run_read(offset, length, {}));
@@ -68,20 +66,15 @@ class VolumeHandle final : public Volume {
   void append_runs(ByteRange bytes, bool is_write, RunList& runs) const;
   /// `data` is the bytes of `runs`, which are then contiguous, or empty for zeros.
   Task<Result<void>> write_runs(Request& request, RunList runs, Buffer data);
-  Task<Result<void>> wait_for_earlier_writes(ByteRange bytes) const;
-  bool logs_reads() const { return connection_ && !connection_->writer; }
   /// `destination` is empty or has `length` bytes.
   Task<Result<std::vector<Buffer>>> run_read(uint64_t offset, size_t length,
                                              std::span<std::byte> destination);
   Task<Result<std::vector<Buffer>>> read_runs(Request& request, uint64_t offset, size_t length,
                                               std::span<std::byte> destination);
-  /// Takes note that a part of `request` has succeeded.
+  /// Records that a part of `request` has succeeded.
   void record_progress(Request& request, bool is_write) const;
-  /// Gives the connection a writer. That continues after the deadline of its request, because a
-  /// cancelled comparison of the connection's reads would refuse all its later writes.
-  Task<Result<void>> wait_for_writer();
   Result<void> validate_range(uint64_t offset, uint64_t length) const;
-  /// Runs `execute_writes(request)` once the connection has a writer.
+  /// Runs `execute_writes(request)` once the session may write.
   template <typename Function>
   Task<Result<void>> run_write(uint64_t offset, uint64_t length, Function execute_writes);
   /// Zeroes the part of `bytes` that lies in the blocks of `range`.
@@ -90,15 +83,11 @@ class VolumeHandle final : public Volume {
   VolumeRecord record_;
   std::shared_ptr<VolumeSession> session_;
   BlockRegister& blocks_;
-  /// Absent once the handle has been closed.
-  std::optional<VolumeSession::Connection> connection_;
-  WriteGate gate_;
-  /// The volume is shared, and has reached the generation limit.
-  bool is_fenced_ = false;
+  /// Unlinked once the handle has been closed.
+  VolumeSession::Connection connection_;
   bool is_closing_ = false;
   size_t active_write_count_ = 0;
   Signal write_ended_;
-  TaskScope writer_acquisitions_;
 };
 
 }  // namespace evac

@@ -3,84 +3,81 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
-#include "client/shared_writer.h"
-#include "client/volume.h"
-#include "client/volume_settler.h"
+#include "client/session_state_machine.h"
+#include "client/volume_session.h"
 
 namespace evac {
 
-/// Writes a volume at one generation. It assigns versions and, on an ordinary volume, executes the
-/// writes to each block in order, merging those that queue behind one in progress.
+/// Executes the writes of one session to an ordinary volume. It assigns versions, writes each block
+/// in order, merges the writes that queue behind one in progress, and repeats a write whose
+/// generation has ended.
+///
+/// Invariant: a block that the session has read changes only by a write that was in progress during
+/// that read, or started later. A block with an unknown write is therefore read only under a later
+/// generation, which fences that write.
 class VolumeWriter {
  public:
-  /// A change to a part of one block, or to all of the blocks of a run.
-  struct Patch {
-    uint32_t count_blocks() const { return BlockRange{offset, length}.count_blocks(); }
-
-    uint32_t offset = 0;
-    uint32_t length = 0;
-    /// `length` bytes, or empty for zeros.
-    Buffer data;
+  /// The requests to controllers that a writer needs.
+  class Session {
+   public:
+    virtual ~Session() = default;
+    /// Succeeds once the session has entered the state `writing`.
+    virtual Task<Result<void>> acquire_claim() = 0;
+    /// Succeeds once the cached record has a generation above `generation`.
+    virtual Task<Result<void>> end_generation(Generation generation) = 0;
   };
 
-  /// No other writer of an ordinary volume may ever have the generation of `settler`.
-  VolumeWriter(std::shared_ptr<VolumeSettler> settler, bool is_shared);
+  VolumeWriter(Session& session, SessionStateMachine& state, CachedVolume& volume,
+               const SessionTimeouts& timeouts)
+      : session_(session),
+        state_(state),
+        volume_(volume),
+        blocks_(volume.get_blocks()),
+        timeouts_(timeouts) {}
 
-  Generation get_generation() const { return generation_; }
-  /// Makes all later writes fail with `error`.
-  void fence(Error error) {
-    if (shared_writer_) shared_writer_->fence(error);
-    status_ = std::unexpected(std::move(error));
-  }
-  const Result<void>& get_status() const {
-    return shared_writer_ ? shared_writer_->get_status() : status_;
-  }
-  /// Null unless the volume is shared.
-  SharedWriter* get_shared_writer() { return shared_writer_ ? &*shared_writer_ : nullptr; }
-
-  Task<Result<void>> write(uint64_t block_number, Patch patch, const WriteGate& gate);
+  /// If the caller is cancelled, the write continues within its generation, and later reads of its
+  /// blocks wait for it.
+  Task<Result<void>> write_patch(uint64_t block_number, BlockPatch patch, const WriteGate& gate);
   /// Returns for each block of `range` whether zeroing it needs no write.
   Task<Result<std::vector<bool>>> find_zeroed_blocks(ExtentRange range);
-
-  /// Waits for the writes to an ordinary volume, which continue when their callers are cancelled.
   Task<void> wait_until_idle();
+
   /// Makes the writes in progress precede the later reads of the connections from
   /// `connection_number` on, whose peer can have abandoned them.
   void order_before_reads(uint64_t connection_number);
-  /// Waits, at most for the I/O timeout, for the writes that have to precede a read.
-  Task<Result<void>> wait_for_earlier_writes(uint64_t connection_number,
-                                             uint64_t first_block_number, uint64_t block_count);
-  /// True if a write that has failed can still change its block.
-  bool has_failed_write() const { return !failed_blocks_.empty(); }
-  /// Takes note that a client does not know when one of its writes took effect.
-  void record_unanswered_write() { has_unanswered_write_ = true; }
-  bool has_unanswered_write() const { return has_unanswered_write_; }
+  /// Waits for the writes that have to precede a connection's read, and fences the unknown writes
+  /// of its blocks.
+  Task<Result<ReadView>> prepare_read(uint64_t connection_number, ExtentRange range);
+
+  /// True if a write of the latest known generation has an unknown outcome.
+  bool has_unfenced_write() const;
+  /// Forgets the unknown writes that the cached record shows as decided.
+  void forget_settled_writes();
 
  private:
-  /// Patches that are saved under one version.
+  /// The writer's own reads wait for no write.
+  static constexpr uint64_t kOwnConnectionNumber = 0;
+
+  /// Patches that are saved together.
   struct Batch {
-    boost::container::small_vector<Patch, 1> patches;
+    boost::container::small_vector<BlockPatch, 1> patches;
     /// Allocated with the first patch, so that the batch gets its permit before later requests.
     uint64_t sequence_number = 0;
+    size_t caller_count = 0;
+    /// The reads of the connections from this number on wait for the batch.
+    uint64_t first_ordered_connection = std::numeric_limits<uint64_t>::max();
+    /// The lowest and the highest version that a replica can have stored.
+    std::optional<Version> first_sent_version;
+    Version last_sent_version;
     std::optional<Result<void>> result;
     /// Also notified when the batch enters `batches_after_timeout_`.
     Signal completed;
   };
 
-  /// The first batches of a block's queue, for which reads wait.
-  struct EarlierWrites {
-    size_t batch_count = 0;
-    uint64_t first_connection_number = std::numeric_limits<uint64_t>::max();
-    Signal batch_completed;
-  };
-
-  struct FailedWrite {
-    Version version;
-    /// Absent if the memory for it was exhausted, and empty for zeros.
-    std::optional<Buffer> contents;
-    /// The latest epoch of an unanswered request of the block's failed writes. A replica with a
-    /// later epoch refuses that request.
-    std::optional<Epoch> unanswered_epoch;
+  /// The writes of one block. At least one is present.
+  struct BlockQueue {
+    std::shared_ptr<Batch> running;
+    std::shared_ptr<Batch> next;
   };
 
   struct CachedBlock {
@@ -88,60 +85,54 @@ class VolumeWriter {
     /// Empty for zeros.
     Buffer data;
     Epoch epoch = Epoch::none;
+    Generation generation = Generation::none;
   };
 
-  Task<Result<void>> queue_patch(uint64_t block_number, Patch patch, const WriteGate& gate);
   std::shared_ptr<Batch> create_batch();
   /// Adds `patch` to the batch that the block saves next, and returns that.
-  std::shared_ptr<Batch> join_batch(uint64_t block_number, Patch patch);
+  std::shared_ptr<Batch> join_batch(uint64_t block_number, BlockPatch patch);
   /// Saves a run as one batch. Returns null unless all of its blocks are idle.
-  std::shared_ptr<Batch> start_run(uint64_t first_block_number, const Patch& patch);
-  /// Saves `batch`, or without one the block's next batch, and then starts those that follow it.
-  Task<void> run_batch(uint64_t first_block_number, std::shared_ptr<Batch> batch);
+  std::shared_ptr<Batch> start_run(uint64_t first_block_number, const BlockPatch& patch);
+  /// Saves the block's running batch, or else its next one, and then starts those that follow it.
+  Task<void> run_batch(uint64_t first_block_number);
   Task<Result<void>> wait_for_batch(Batch& batch, TimePoint start_time) const;
-  Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
-  /// Updates what the writer knows about the blocks after their write of `data` has ended.
-  void record_result(uint64_t block_number, const Batch& batch, Version version, Buffer data,
-                     bool is_saved, bool has_unanswered_request);
-  /// Returns `refusal` if the write never takes effect, and otherwise an unknown outcome.
-  /// `sent_version` is its lowest version that a replica can have stored.
-  Task<Result<void>> resolve_refusal(Error refusal, uint64_t block_number, uint32_t block_count,
-                                     std::optional<Version> sent_version);
-  /// Returns the contents to which a partial write applies; see "Partial writes" in
-  /// docs/protocol.md.
-  Task<Result<Buffer>> read_base(uint64_t block_number);
-  /// True if a request of a failed write can reach a replica that has the block's cached epoch.
-  bool has_request_in_flight(uint64_t block_number) const;
-  /// True if the block is a hole that none of this writer's failed writes can fill any more.
-  Task<Result<bool>> has_failed_without_effect(uint64_t block_number);
-  Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch);
+  Task<WriteOutcome> save_batch(uint64_t block_number, Batch& batch);
+  /// Sends the batch under new versions until one is acknowledged, or an error is final.
+  Task<Result<void>> send_batch(uint64_t block_number, Batch& batch);
+  /// Sends the batch under one version of `generation`. ErrorCode::fenced if that has ended.
+  Task<Result<void>> send_version(uint64_t block_number, Batch& batch, Generation generation);
+  /// Returns true if the replicas have decided every block of a fenced batch without it.
+  Task<bool> is_batch_discarded(uint64_t block_number, const Batch& batch);
+  Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch,
+                                     Generation generation);
+  /// Returns the contents to which a partial write of `generation` applies.
+  Task<Result<Buffer>> read_base(uint64_t block_number, Generation generation);
   /// Removes the block from `cached_blocks_`, and returns its data if that is still valid.
   std::optional<Buffer> take_cached_block(uint64_t block_number);
 
-  std::shared_ptr<VolumeSettler> settler_;
+  Task<Result<void>> wait_for_ordered_writes(uint64_t connection_number, ExtentRange range);
+  /// Returns the highest generation of the unknown writes to `range`, or Generation::none.
+  Generation find_unknown_generation(ExtentRange range) const;
+  /// Returns the lowest version that a write to `range` has in progress, or else the next version.
+  Version find_unacknowledged_version(ExtentRange range) const;
+
+  Session& session_;
+  SessionStateMachine& state_;
+  const CachedVolume& volume_;
   BlockRegister& blocks_;
-  Generation generation_;
-  std::optional<SharedWriter> shared_writer_;
-  Result<void> status_;
-  bool has_unanswered_write_ = false;
+  const SessionTimeouts& timeouts_;
 
   uint64_t write_count_ = 0;
-  /// The blocks whose latest write has failed.
-  boost::unordered_flat_map<uint64_t, FailedWrite> failed_blocks_;
-  /// How many of them have `contents` other than zeros.
-  size_t failed_content_count_ = 0;
-
-  /// The blocks with a write in progress, each with the batch that follows it, if any.
-  boost::unordered_flat_map<uint64_t, std::shared_ptr<Batch>> queues_;
+  /// The blocks whose latest sent write has an unknown outcome, each with its generation.
+  boost::unordered_flat_map<uint64_t, Generation> unknown_writes_;
+  /// By block number.
+  boost::unordered_flat_map<uint64_t, BlockQueue> queues_;
   Signal queues_emptied_;
   /// The sequence numbers of the batches whose time in the queue counts toward the I/O timeout:
   /// their block's previous batch has timed out, and no earlier batch has succeeded since.
   std::set<uint64_t> batches_after_timeout_;
-  /// By block number.
-  std::map<uint64_t, EarlierWrites> earlier_writes_;
-  /// The results of the latest acknowledged partial writes, oldest first, which spare the next one
-  /// a read. Within one epoch, only a newer writer can have changed them, and then that write
-  /// fails.
+  /// The results of the latest acknowledged partial writes, oldest first, which save the next one
+  /// a read. Within one epoch and generation, only this writer changes them.
   std::vector<CachedBlock> cached_blocks_;
   TaskScope block_tasks_;
 };

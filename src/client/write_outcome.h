@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "runtime/task_scope.h"
 
 /// A refusal tells its caller that no byte of the write ever takes effect; see "Refused writes" in
@@ -20,8 +22,31 @@ inline std::unexpected<Error> make_unknown_outcome(const Error& cause) {
                     cause.message);
 }
 
+/// The write is saved.
+struct WriteAcknowledged {};
+/// The write never takes effect.
+struct WriteRejected {
+  Error cause;
+};
+/// A replica can hold the write, or still receive it.
+struct WriteOutcomeUnknown {
+  Error cause;
+};
+using WriteOutcome = std::variant<WriteAcknowledged, WriteRejected, WriteOutcomeUnknown>;
+
+/// Returns the result for the application, which is a refusal only if the write was rejected.
+inline Result<void> convert_to_result(const WriteOutcome& outcome) {
+  if (const auto* rejected = std::get_if<WriteRejected>(&outcome)) {
+    return std::unexpected(rejected->cause);
+  }
+  const auto* unknown = std::get_if<WriteOutcomeUnknown>(&outcome);
+  if (unknown == nullptr) return {};
+  return is_refusal(unknown->cause.code) ? make_unknown_outcome(unknown->cause)
+                                         : std::unexpected(unknown->cause);
+}
+
 /// Combines the results of the parts of one write, which is refused only if every part is.
-class WriteOutcome {
+class MultipartWrite {
  public:
   void add_part(const Result<void>& part) {
     can_take_effect_ |= !is_refusal(part);
@@ -37,11 +62,11 @@ class WriteOutcome {
   bool can_take_effect_ = false;
 };
 
-/// Like run_concurrently, but returns the WriteOutcome of the parts that were started.
+/// Like run_concurrently, but returns the combined result of the parts that were started.
 template <typename Function>
 Task<Result<void>> run_write_parts(size_t count, size_t concurrency, Function write_part) {
   if (count == 1) co_return co_await write_part(size_t{0});
-  WriteOutcome outcome;
+  MultipartWrite outcome;
   std::ignore =
       co_await run_concurrently(count, concurrency, [&](size_t index) -> Task<Result<void>> {
         const Result<void> part = co_await write_part(index);

@@ -128,7 +128,7 @@ ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
   EVAC_CO_TRY(
       dynamic_cast<evac::VolumeHandle&>(*volume->handle).validate_write(offset, source.size()));
   ++volume->copy_count;
-  evac::WriteOutcome outcome;
+  evac::MultipartWrite outcome;
   while (!source.empty() && outcome.get_result()) {
     // No block is divided, so each is written atomically.
     const size_t size = std::min(source.size(), kMaximumCopySize - offset % evac::kBlockSize);

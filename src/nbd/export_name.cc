@@ -1,11 +1,30 @@
 #include "nbd/export_name.h"
 
 #include <charconv>
+#include <ranges>
 
 namespace evac::nbd {
 namespace {
 
 constexpr std::string_view kReadOnlySuffix = ":read-only";
+
+/// `text` is "LIMIT[.ID[.PREDECESSOR...]]", in positive decimal numbers.
+std::optional<SessionToken> parse_token(std::string_view text) {
+  std::vector<uint64_t> numbers;
+  for (const auto characters : std::views::split(text, '.')) {
+    const std::string_view field(characters.begin(), characters.end());
+    uint64_t number = 0;
+    std::from_chars(field.begin(), field.end(), number);
+    if (number == 0 || fmt::to_string(number) != field) return std::nullopt;
+    numbers.push_back(number);
+  }
+  if (numbers.empty() || numbers.size() > 2 + kMaximumPredecessorCount) return std::nullopt;
+  SessionToken token{TokenId{numbers[numbers.size() > 1 ? 1 : 0]}, Generation{numbers[0]}};
+  for (size_t index = 2; index < numbers.size(); ++index) {
+    token.predecessors.push_back(TokenId{numbers[index]});
+  }
+  return token;
+}
 
 }  // namespace
 
@@ -25,30 +44,22 @@ ExportName parse_export_name(std::string_view text) {
   const size_t uuid_separator = text.find('@');
   if (uuid_separator == std::string_view::npos) return name;
   const std::string_view suffix = text.substr(uuid_separator + 1);
-  const size_t limit_separator = suffix.find('.');
-  uint64_t limit = 0;
-  uint64_t cache_id = 0;
-  if (limit_separator != std::string_view::npos) {
-    std::from_chars(suffix.begin() + limit_separator + 1, suffix.end(), limit);
-  }
-  if (const size_t cache_separator = suffix.rfind('.'); cache_separator != limit_separator) {
-    std::from_chars(suffix.begin() + cache_separator + 1, suffix.end(), cache_id);
-  }
-  ExportName qualified_name{std::string(text.substr(0, uuid_separator)),
-                            parse_uuid(suffix.substr(0, limit_separator)), false, Generation{limit},
-                            HostCacheId{cache_id}};
-  if (format_export_name(qualified_name) != text) return name;
-  qualified_name.is_read_only = name.is_read_only;
-  return qualified_name;
+  const size_t token_separator = suffix.find('.');
+  const std::optional<Uuid> uuid = parse_uuid(suffix.substr(0, token_separator));
+  const std::optional<SessionToken> token = token_separator == std::string_view::npos
+                                                ? SessionToken()
+                                                : parse_token(suffix.substr(token_separator + 1));
+  if (!uuid || !token) return name;
+  return {std::string(text.substr(0, uuid_separator)), uuid, name.is_read_only, *token};
 }
 
 std::string format_export_name(const ExportName& name) {
   std::string text = name.volume_name;
   if (name.volume_uuid) text += fmt::format("@{}", *name.volume_uuid);
-  if (name.volume_uuid && name.generation_limit != Generation::none) {
-    text += fmt::format(".{}", name.generation_limit);
-    if (name.cache_id != HostCacheId::none) {
-      text += fmt::format(".{}", std::to_underlying(name.cache_id));
+  if (name.volume_uuid && name.token.id != TokenId::none) {
+    text += fmt::format(".{}.{}", name.token.limit, std::to_underlying(name.token.id));
+    for (const TokenId id : name.token.predecessors) {
+      text += fmt::format(".{}", std::to_underlying(id));
     }
   }
   if (name.is_read_only) text += kReadOnlySuffix;

@@ -3,20 +3,18 @@
 #include <optional>
 #include <string>
 
-#include "map/records.h"
+#include "map/session_state.h"
 
 namespace evac::nbd {
 
-/// Has the form `NAME[@UUID[.LIMIT[.CACHE]]][:read-only]`.
+/// Has the form `NAME[@UUID[.LIMIT[.ID[.PREDECESSOR...]]]][:read-only]`.
 struct ExportName {
   std::string volume_name;
   /// With it, a client that reconnects reaches the same volume or none; see compute_volume_uuid.
   std::optional<Uuid> volume_uuid;
   bool is_read_only = false;
-  /// See compute_generation_limit. Needs `volume_uuid`.
-  Generation generation_limit = Generation::none;
-  /// Needs `generation_limit`.
-  HostCacheId cache_id = HostCacheId::none;
+  /// Needs `volume_uuid`. An absent ID equals LIMIT.
+  SessionToken token;
 };
 
 std::optional<Uuid> parse_uuid(std::string_view text);

@@ -153,11 +153,11 @@ Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
 
 OpenOptions Negotiation::get_open_options(std::string host) const {
   const ExportName name = parse_export_name(export_name_);
-  return {{identity_ ? identity_->name : "", std::move(host)},
-          name.is_read_only || is_read_only(identity_),
-          name.volume_uuid,
-          name.generation_limit,
-          name.cache_id};
+  return {.client = {identity_ ? identity_->name : "", std::move(host)},
+          .is_read_only = name.is_read_only || is_read_only(identity_),
+          .volume_uuid = name.volume_uuid,
+          .token = name.token,
+          .is_query = option_ == Option::info};
 }
 
 Task<Result<void>> Negotiation::serve_plaintext_option(std::string_view data) {
@@ -261,10 +261,12 @@ void Negotiation::negotiate_meta_contexts(std::string_view data) {
 }
 
 void Negotiation::describe_export(const Volume& volume) {
+  const bool has_one_connection = parse_export_name(export_name_).token.id != TokenId::none &&
+                                  !volume.is_shared() && !volume.is_read_only();
   const ExportDescription description{
       .size = volume.get_size(),
       .flags = kHasFlags | kSupportsFlush | kSupportsFua | kSupportsTrim | kSupportsWriteZeroes |
-               kSupportsMultipleConnections | kSupportsCache |
+               kSupportsCache | (has_one_connection ? 0 : kSupportsMultipleConnections) |
                (volume.is_read_only() ? kIsReadOnly : 0) |
                (has_structured_replies_ ? kSupportsDoNotFragment : 0)};
   if (option_ == Option::export_name) {

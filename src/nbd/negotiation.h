@@ -32,8 +32,6 @@ class Negotiation {
 
   /// How to open the volume of the pending request for a client on `host`.
   OpenOptions get_open_options(std::string host) const;
-  /// True if the pending request only asks for a description.
-  bool is_info_request() const { return option_ == Option::info; }
 
   Stream& get_stream() { return *stream_; }
 

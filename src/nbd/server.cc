@@ -163,8 +163,12 @@ class Server::Worker {
 
   /// Ownership orders the clients of an ordinary volume, so none has to wait for another.
   std::unique_ptr<WriteOrder> create_write_order(const std::string& name, const Volume& volume,
-                                                 const ClientIdentity& client) {
-    if (volume.is_read_only()) return std::make_unique<WriteOrder>();
+                                                 const OpenOptions& options) {
+    // The activation of a token has fenced every other connection.
+    if (volume.is_read_only() || (options.token.id != TokenId::none && !volume.is_shared())) {
+      return std::make_unique<WriteOrder>();
+    }
+    const ClientIdentity& client = options.client;
     auto& group = write_groups_[{name, volume.is_shared() ? ClientIdentity() : client}];
     if (!group) group = std::make_shared<WriteOrder::Group>();
     return std::make_unique<WriteOrder>(group, client);
@@ -189,10 +193,10 @@ class Server::Worker {
       if (volume || (volume.error().code == ErrorCode::not_found && !options.volume_uuid)) {
         requested_export->set_persistent(volume.has_value());
       }
-      if (volume && negotiation.is_info_request()) co_await (*volume)->close();
+      if (volume && options.is_query) co_await (*volume)->close();
       // It must exist before the client can send a request.
       auto write_order =
-          volume ? create_write_order(requested_export->get_name(), **volume, options.client)
+          volume ? create_write_order(requested_export->get_name(), **volume, options)
                  : nullptr;
       const auto features = EVAC_CO_TRY(co_await negotiation.answer_export_request(volume));
       if (features) co_return Selection{*volume, *features, std::move(write_order)};

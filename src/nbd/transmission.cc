@@ -61,7 +61,6 @@ class Session {
     WriteGate gate{[this] { return hold_abandoned_write(); }};
     if (context.get_send_progress) {
       gate.probe_peer = [this] { return peer_probe_.confirm_open(peer_probe_.create_mark()); };
-      gate.has_unanswered_write = [this] { return write_replies_.has_unanswered_write(); };
     }
     volume_.set_write_gate(std::move(gate));
     peer_probe_.set_transport({std::move(context.get_send_progress),
@@ -70,10 +69,17 @@ class Session {
                                [this] { return try_send_prefix_byte(); }});
   }
 
+  Session(const Session&) = delete;
+  ~Session() {
+    requests_.cancel_all();
+    volume_.set_write_gate({});
+  }
+
   Task<Result<void>> run() {
     TaskScope tasks;
     tasks.spawn(send_replies());
     tasks.spawn(receive_until_disconnect());
+    tasks.spawn(end_disconnected_session());
     while (!result_) co_await ended_.wait();
     co_return *result_;
   }
@@ -82,6 +88,11 @@ class Session {
   void end_session(Result<void> result) {
     if (!result_) result_ = std::move(result);
     ended_.notify_all();
+  }
+
+  Task<void> end_disconnected_session() {
+    co_await volume_.wait_for_disconnection();
+    end_session(volume_.get_connection_status());
   }
 
   Task<void> send_replies() {
@@ -94,9 +105,7 @@ class Session {
 
   Task<void> complete_requests() {
     co_await requests_.join();
-    if (!is_disconnect_requested_) co_return;
-    co_await write_replies_.wait_for_delivery();
-    co_await volume_.close();
+    if (is_disconnect_requested_) co_await volume_.close();
   }
 
   Task<void> hold_abandoned_write() {
@@ -331,6 +340,10 @@ class Session {
 
   /// Many clients discard the message of an error reply, so it is also logged.
   void report_failure(const Request& request, const Error& error) {
+    // The client repeats a request without a reply on its next connection.
+    if (Result<void> status = volume_.get_connection_status(); !status) {
+      return end_session(std::move(status));
+    }
     if (get_now() >= next_log_time_) {
       next_log_time_ = get_now() + kFailureLogInterval;
       log_message(LogLevel::warning, "request failed: command={} offset={} length={} cause={}",

@@ -31,7 +31,8 @@ struct SessionContext {
 };
 
 /// Serves the requests of one connection concurrently, until the client disconnects (success), the
-/// stream fails (ErrorCode::unavailable) or the client violates the protocol. If the stream fails,
+/// stream fails (ErrorCode::unavailable), the client violates the protocol, or
+/// `Volume::get_connection_status` fails. If the stream fails,
 /// the requests in progress are cancelled, so that they cannot overtake the writes that the client
 /// sends after it has reconnected. Once `has_peer_shut_down`, a write starts only if a disconnect
 /// request follows it. Only that request closes `volume` cleanly.

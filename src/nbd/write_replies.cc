@@ -1,7 +1,5 @@
 #include "nbd/write_replies.h"
 
-#include "client/write_outcome.h"
-
 namespace evac::nbd {
 namespace {
 
@@ -12,7 +10,6 @@ constexpr Duration kDeliveryPollInterval = 2ms;
 }  // namespace
 
 void WriteReplies::record_reply(const Result<void>& result) {
-  if (!is_refusal(result)) reply_end_ = output_.get_appended_bytes();
   if (!result) {
     latest_error_ = result;
     error_reply_end_ = output_.get_appended_bytes();

@@ -5,7 +5,7 @@
 
 namespace evac::nbd {
 
-/// Knows whether the peer of a connection has received the replies to its writes. The proof is
+/// Knows whether the peer of a connection has received the errors of its writes. The proof is
 /// TCP's acknowledgement, which a closed socket does not send.
 class WriteReplies {
  public:
@@ -17,12 +17,8 @@ class WriteReplies {
   /// Precondition: the reply with `result` is the end of the output.
   void record_reply(const Result<void>& result);
 
-  /// True if a write is in progress, or the peer can lack the reply to one that was not refused.
-  bool has_unanswered_write() const { return pending_count_ > 0 || !is_received(reply_end_); }
   /// Waits until every write has a reply. Returns the latest error unless the peer receives it.
   Task<Result<void>> find_undelivered_error();
-  /// Waits briefly for the peer to receive the queued replies.
-  Task<void> wait_for_delivery() const { return wait_until_received(reply_end_); }
 
  private:
   bool is_received(uint64_t output_position) const;
@@ -32,8 +28,6 @@ class WriteReplies {
   std::function<SendProgress()> get_send_progress_;
   size_t pending_count_ = 0;
   Signal replied_;
-  /// The output position after the latest reply that was no refusal.
-  uint64_t reply_end_ = 0;
   Result<void> latest_error_;
   uint64_t error_reply_end_ = 0;
 };

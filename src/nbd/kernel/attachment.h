@@ -14,7 +14,7 @@ inline constexpr const char* kAttachmentDirectory = "/run/evacstore/volumes";
 std::filesystem::path make_link_path(const std::string& volume_name);
 bool has_link(const std::string& volume_name);
 std::optional<uint32_t> find_attached_device(const std::string& volume_name);
-/// Returns the request that resolves the name without allocating a generation.
+/// Returns the request that resolves the name.
 OpenVolumeRequest make_lookup_request(const std::string& volume_name);
 /// Returns ErrorCode::not_found unless the device with `backend` belongs to the volume of `lookup`.
 Result<void> check_device_volume(const std::string& backend,

@@ -2,7 +2,6 @@
 
 #include <sstream>
 
-#include "map/host_caches.h"
 #include "map/ownership.h"
 #include "map/volume_reference.h"
 #include "nbd/export_name.h"
@@ -15,17 +14,18 @@ bool DeviceIdentity::matches_volume(const ClusterRecord& cluster,
                  : creation_id == volume.creation_id;
 }
 
-Generation DeviceIdentity::get_generation_limit(const VolumeRecord& volume) const {
-  if (binding) return binding->generation_limit;
-  // The latest owner can have written since the device was created.
-  const bool has_had_owner = !volume.former_owner.empty() || !volume.fenced_owners.empty();
-  return has_had_owner ? volume.generation : compute_generation_limit(volume);
+SessionToken DeviceIdentity::get_token(const VolumeRecord& volume) const {
+  if (binding) return binding->token;
+  // The age of the cache is unknown, so it is valid only if its host was the last writer, or if
+  // nobody has ever written.
+  const TokenId last_writer = volume.sessions.last_writer;
+  return {last_writer != TokenId::none ? last_writer : make_session_token(volume).id, kInitialClaim};
 }
 
 DeviceIdentity make_device_identity(const ClusterRecord& cluster, const VolumeRecord& volume) {
   DeviceIdentity identity{volume.name, volume.creation_id};
   identity.binding = {cluster.id, compute_volume_uuid(cluster.id, volume),
-                      compute_generation_limit(volume), make_host_cache_id(volume)};
+                      make_session_token(volume)};
   return identity;
 }
 
@@ -38,7 +38,7 @@ std::string format_backend(const DeviceIdentity& identity) {
       fmt::format("{}{}", make_backend_prefix(identity.volume_name), identity.creation_id);
   if (const auto& binding = identity.binding) {
     backend += fmt::format(" {} {} {} {}", binding->cluster_id, binding->volume_uuid,
-                           binding->generation_limit, std::to_underlying(binding->cache_id));
+                           binding->token.limit, std::to_underlying(binding->token.id));
   }
   return backend;
 }
@@ -56,9 +56,9 @@ Result<DeviceIdentity> parse_backend(const std::string& backend) {
   identity.creation_id = read_uuid();
   const Uuid cluster_id = read_uuid();
   const Uuid volume_uuid = read_uuid();
-  uint64_t cache_id = 0;
-  if (uint64_t limit = 0; fields >> limit >> cache_id) {
-    identity.binding = {cluster_id, volume_uuid, Generation{limit}, HostCacheId{cache_id}};
+  uint64_t token_id = 0;
+  if (uint64_t limit = 0; fields >> limit >> token_id) {
+    identity.binding = {cluster_id, volume_uuid, {TokenId{token_id}, Generation{limit}}};
   }
   if (format_backend(identity) == backend) return identity;
   return make_error(ErrorCode::invalid_argument, "device backend='{}' has an unknown format",

@@ -11,13 +11,12 @@ struct DeviceIdentity {
   struct Binding {
     Uuid cluster_id;
     Uuid volume_uuid;
-    Generation generation_limit = Generation::none;
-    HostCacheId cache_id = HostCacheId::none;
+    SessionToken token;
   };
 
   bool matches_volume(const ClusterRecord& cluster, const VolumeRecord& volume) const;
-  /// Returns the limit for a process that resumes the device.
-  Generation get_generation_limit(const VolumeRecord& volume) const;
+  /// Returns the token for a process that serves the device.
+  SessionToken get_token(const VolumeRecord& volume) const;
 
   std::string volume_name;
   Uuid creation_id;

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "map/host_caches.h"
 #include "map/ownership.h"
 #include "map/volume_layout.h"
 #include "nbd/export_name.h"
@@ -25,6 +24,8 @@ struct VolumeOptions {
   uint64_t gateway_index = 0;
   uint64_t block_index = 0;
   NbdProgram program = NbdProgram::libnbd;
+  /// The export name of the source of a live migration.
+  std::optional<nbd::ExportName> source_export;
 };
 
 Result<uint32_t> parse_stripe_unit(std::string_view text) {
@@ -78,6 +79,32 @@ Result<void> grow_volume(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
+Result<nbd::ExportName> parse_source_export(std::string_view text) {
+  nbd::ExportName name = nbd::parse_export_name(text);
+  if (name.token.id != TokenId::none && !name.is_read_only) return name;
+  return make_error(ErrorCode::invalid_argument,
+                    "'{}' is not a writable export name of the form NAME@UUID.LIMIT.ID; copy the "
+                    "value of \"export\" from the options of the source's qemu",
+                    text);
+}
+
+/// Returns the token for the destination of a live migration from `source`.
+Result<SessionToken> make_destination_token(const VolumeRecord& volume, Uuid volume_uuid,
+                                            const nbd::ExportName& source) {
+  if (source.volume_uuid != volume_uuid) {
+    return make_error(ErrorCode::not_found,
+                      "--successor-of {} is no export of volume '{}', which has uuid={}",
+                      nbd::format_export_name(source), volume.name, volume_uuid);
+  }
+  if (!is_eligible(volume, source.token)) {
+    return make_error(ErrorCode::fenced,
+                      "--successor-of {} can no longer write: volume '{}' was fenced or has had "
+                      "another writer since that export name was printed",
+                      nbd::format_export_name(source), volume.name);
+  }
+  return make_successor_token(volume, source.token);
+}
+
 Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
                               const VolumeOptions& options) {
   const std::vector<std::string>& gateways = session.get_config().gateways;
@@ -89,14 +116,20 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
   }
   const bool is_reconnecting =
       options.program == NbdProgram::qemu || options.program == NbdProgram::qemu_system;
+  if (options.source_export && (options.program != NbdProgram::qemu_system || options.is_read_only)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--successor-of needs --program qemu-system, and excludes --read-only");
+  }
   nbd::ExportName export_name{.volume_name = options.name, .is_read_only = options.is_read_only};
   const auto listing = session.call_controller(ListVolumesRequest{}, 3s);
   if (listing) {
     const VolumeRecord volume = EVAC_TRY(find_volume(*listing, options.name));
-    export_name.volume_uuid = compute_volume_uuid(listing->cluster.id, volume);
-    if (is_reconnecting && !options.is_read_only) {
-      export_name.generation_limit = compute_generation_limit(volume);
-      export_name.cache_id = make_host_cache_id(volume);
+    const Uuid uuid = compute_volume_uuid(listing->cluster.id, volume);
+    export_name.volume_uuid = uuid;
+    if (options.source_export) {
+      export_name.token = EVAC_TRY(make_destination_token(volume, uuid, *options.source_export));
+    } else if (is_reconnecting && !options.is_read_only) {
+      export_name.token = make_session_token(volume);
     }
   } else if (is_reconnecting) {
     // These forms reconnect, which is unsafe with a plain name.
@@ -197,7 +230,11 @@ void register_volume_commands(Command root) {
       .add_option({"--program", "NAME",
                    "The form for libnbd (default), qemu (its tools), qemu-system or fio"},
                   options->program,
-                  make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system"}));
+                  make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system"}))
+      .add_option({"--successor-of", "EXPORT",
+                   "Print the options for the destination of one live migration, whose source has "
+                   "this export name"},
+                  options->source_export, parse_source_export);
   register_reservation_commands(group);
   register_statistics_command(group);
   register_volume_extents_command(group);

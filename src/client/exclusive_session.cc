@@ -1,0 +1,236 @@
+#include "client/exclusive_session.h"
+
+namespace evac {
+namespace {
+
+SessionStateMachine make_state_machine(const VolumeRecord& volume, const OpenOptions& options,
+                                       const std::string& client_name) {
+  using enum SessionStateMachine::TokenScope;
+  if (options.token.id == TokenId::none) {
+    return {{.id = make_session_token(volume).id}, local, client_name};
+  }
+  return {options.token, options.is_local_token ? local : exported, client_name};
+}
+
+}  // namespace
+
+ExclusiveSession::ExclusiveSession(ClientContext& context, std::shared_ptr<CachedVolume> volume,
+                                   OpenOptions options, std::string client_name)
+    : VolumeSession(context, std::move(volume), std::move(options)),
+      client_name_(std::move(client_name)),
+      state_(make_state_machine(get_record(), get_options(), client_name_)),
+      writer_(*this, state_, get_volume(), context.session_timeouts) {}
+
+template <typename Request>
+Task<Result<SessionResponse>> ExclusiveSession::call_controller(Request request,
+                                                                TimePoint deadline) {
+  // Its error, which names the cause, then precedes that of the deadline.
+  return get_context().controllers.call(std::move(request), deadline - get_now() - 1ms);
+}
+
+SessionHeader ExclusiveSession::make_header(Uuid activation_id) const {
+  return {get_record().id, state_.get_token(), activation_id, get_options().client,
+          get_context().hosts};
+}
+
+Task<Result<void>> ExclusiveSession::open_session(Duration timeout) {
+  if (state_.get_state() != State::opening) co_return {};
+  co_return co_await run_with_timeout(timeout, run_open(get_now() + timeout));
+}
+
+Task<Result<void>> ExclusiveSession::run_open(TimePoint deadline) {
+  const Semaphore::Permit lock = co_await request_lock_.acquire();
+  // A controller ends a writer of this process once a report lacks its connections.
+  const std::optional<WriterProcess> writer = get_record().sessions.writer;
+  if (writer && writer->instance == get_context().instance) {
+    co_await get_context().reports.wait_for_reports();
+  }
+  while (state_.get_state() == State::opening) EVAC_CO_TRY(co_await request_activation(deadline));
+  co_return {};
+}
+
+void ExclusiveSession::open_without_controllers() {
+  if (state_.get_state() != State::opening) return;
+  state_.defer_activation(get_record(), get_volume().has_writer());
+}
+
+Task<Result<void>> ExclusiveSession::request_activation(TimePoint deadline) {
+  if (!state_.start_activation()) {
+    get_change_signal().notify_all();
+    co_return {};
+  }
+  const Uuid activation_id = get_random().draw_uuid();
+  const SessionResponse response = EVAC_CO_TRY(co_await call_controller(
+      ActivateSessionRequest{make_header(activation_id), get_record().generation,
+                             state_.get_token().limit == Generation::none},
+      deadline));
+  state_.complete_activation(activation_id, response);
+  get_volume().update_record(response.volume, response.revision);
+  co_return {};
+}
+
+Task<Result<SessionResponse>> ExclusiveSession::request_claim(TimePoint deadline) {
+  const ClientContext& context = get_context();
+  return call_controller(ClaimVolumeRequest{make_header(state_.get_activation_id()),
+                                            {context.instance, context.report_sequence_number},
+                                            state_.get_state() == State::standby},
+                         deadline);
+}
+
+Task<Result<void>> ExclusiveSession::prepare_write(const Connection& connection) {
+  if (!state_.is_writing()) {
+    // The write of a closed connection must not make the token of its successor ineligible.
+    if (connection.gate) co_await connection.gate();
+    if (state_.get_state() == State::refused && !state_.has_claimed()) {
+      const Duration timeout =
+          std::min(get_context().session_timeouts.refused_claim, get_context().io_timeout / 2);
+      const Result<std::string> refusal =
+          co_await run_with_timeout(timeout, run_refused_claim(get_now() + timeout));
+      if (refusal && !refusal->empty()) co_return make_error(ErrorCode::fenced, "{}", *refusal);
+    }
+    EVAC_CO_TRY(co_await acquire_claim());
+  }
+  is_interrupted_ = false;
+  co_return {};
+}
+
+Task<Result<std::string>> ExclusiveSession::run_refused_claim(TimePoint deadline) {
+  const Semaphore::Permit lock = co_await request_lock_.acquire();
+  // No activation has this id, so the request is never granted.
+  const ClaimVolumeRequest request{make_header(get_random().draw_uuid())};
+  co_return EVAC_CO_TRY(co_await call_controller(request, deadline)).decision.refusal;
+}
+
+Task<Result<void>> ExclusiveSession::acquire_claim() {
+  if (state_.has_ended()) co_return std::unexpected(state_.get_error());
+  const Duration timeout = get_context().io_timeout;
+  const Result<void> result = co_await run_with_timeout(timeout, run_claim(get_now() + timeout));
+  if (state_.has_ended()) co_return std::unexpected(state_.get_error());
+  if (result || !is_transient(result.error().code)) co_return result;
+  co_return make_error(ErrorCode::unavailable, "the {} to volume '{}' needs a controller: {}",
+                       state_.has_claimed() ? "first write of a new generation" : "first write",
+                       get_record().name, result.error().message);
+}
+
+Task<Result<void>> ExclusiveSession::run_claim(TimePoint deadline) {
+  const Semaphore::Permit lock = co_await request_lock_.acquire();
+  while (!state_.is_writing() && !state_.has_ended()) {
+    if (state_.get_state() == State::inactive) {
+      EVAC_CO_TRY(co_await check_peer_connected());
+      if (!state_.has_ended()) EVAC_CO_TRY(co_await request_activation(deadline));
+      continue;
+    }
+    state_.start_claim();
+    get_context().reports.record_change();
+    const SessionResponse response = EVAC_CO_TRY(co_await request_claim(deadline));
+    state_.complete_claim(response);
+    get_volume().update_record(response.volume, response.revision);
+  }
+  co_return {};
+}
+
+Task<Result<void>> ExclusiveSession::check_peer_connected() {
+  const std::optional<Activation>& activation = get_record().sessions.activation;
+  if (get_options().token.id != TokenId::none || !activation ||
+      activation->client != client_name_) {
+    co_return {};
+  }
+  const auto is_connected = std::make_shared<bool>(false);
+  const auto probe_peer = [](const WriteGate& gate, std::shared_ptr<bool> is_any_connected,
+                             Signal& changed) -> Task<void> {
+    const ScopeExit notify([&] { changed.notify_all(); });
+    if (!gate.probe_peer || co_await gate.probe_peer()) *is_any_connected = true;
+  };
+  for (Connection& connection : get_connections()) {
+    connection.gate_tasks.spawn(probe_peer(connection.gate, is_connected, get_change_signal()));
+  }
+  const auto is_probing = [](const Connection& connection) {
+    return !connection.gate_tasks.is_empty();
+  };
+  while (!*is_connected && std::ranges::any_of(get_connections(), is_probing)) {
+    co_await get_change_signal().wait();
+  }
+  if (*is_connected) co_return {};
+  co_return make_error(ErrorCode::io_error,
+                       "write dropped: its connection is closed, and {} has opened volume '{}' "
+                       "through another gateway",
+                       client_name_, get_record().name);
+}
+
+Task<Result<void>> ExclusiveSession::end_generation(Generation generation) {
+  const Duration timeout = get_context().io_timeout;
+  const Result<void> result =
+      co_await run_with_timeout(timeout, run_barrier(generation, get_now() + timeout));
+  if (result) co_return {};
+  co_return make_error(result.error().code,
+                       "a write to this block of volume '{}' has an unknown outcome, which needs a "
+                       "controller to decide: {}",
+                       get_record().name, result.error().message);
+}
+
+Task<Result<void>> ExclusiveSession::run_barrier(Generation generation, TimePoint deadline) {
+  const Semaphore::Permit lock = co_await request_lock_.acquire();
+  if (get_record().generation > generation) co_return {};
+  const SessionResponse response = EVAC_CO_TRY(co_await call_controller(
+      RaiseBarrierRequest{make_header(state_.get_activation_id()), generation}, deadline));
+  // Whichever event has raised the generation, it fences the write.
+  get_volume().update_record(response.volume, response.revision);
+  if (get_record().generation > generation) co_return {};
+  co_return make_error(ErrorCode::unavailable, "the map still has generation={}",
+                       get_record().generation);
+}
+
+bool ExclusiveSession::accepts_connections() const {
+  return get_options().token.id == TokenId::none && !state_.has_ended();
+}
+
+void ExclusiveSession::add_connection(Connection& connection) {
+  EVAC_CHECK(accepts_connections() || !has_connections());
+  VolumeSession::add_connection(connection);
+  // The peer can have closed an earlier connection without this session's knowledge.
+  writer_.order_before_reads(connection.number);
+}
+
+void ExclusiveSession::remove_connection(Connection& connection, bool is_clean) {
+  VolumeSession::remove_connection(connection, is_clean);
+  is_interrupted_ |= !is_clean;
+  if (has_connections()) return;
+  is_releasing_ = !is_interrupted_ && state_.needs_release(get_record());
+  state_.close_session();
+  closing_.spawn(complete_session());
+}
+
+Task<void> ExclusiveSession::complete_session() {
+  co_await writer_.wait_until_idle();
+  const ReleaseVolumeRequest request{make_header(state_.get_activation_id()),
+                                     writer_.has_unfenced_write()};
+  if (!request.has_unknown_write && has_activation(get_record(), state_.get_activation_id())) {
+    get_volume().record_completed_activation(state_.get_activation_id());
+  }
+  while (is_releasing_) {
+    const Result<SessionResponse> response = co_await get_context().controllers.call(request);
+    if (response) get_volume().update_record(response->volume, response->revision);
+    is_releasing_ = !response && is_transient(response.error().code);
+  }
+  get_change_signal().notify_all();
+}
+
+Result<void> ExclusiveSession::get_connection_status() const {
+  if (state_.get_state() != State::disconnected) return {};
+  return std::unexpected(state_.get_error());
+}
+
+SessionReport ExclusiveSession::make_report() const {
+  SessionReport report = VolumeSession::make_report();
+  report.token = state_.get_token().id;
+  report.write_generation = state_.get_write_generation();
+  return report;
+}
+
+void ExclusiveSession::observe_record(const VolumeRecord& record) {
+  state_.observe_record(record);
+  writer_.forget_settled_writes();
+  if (!get_connection_status()) get_change_signal().notify_all();
+}
+
+}  // namespace evac

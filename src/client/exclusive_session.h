@@ -1,0 +1,80 @@
+#pragma once
+
+#include "client/volume_writer.h"
+#include "runtime/semaphore.h"
+
+namespace evac {
+
+/// A writable session of an ordinary volume. It sends the requests that advance its
+/// SessionStateMachine, one at a time. In the state `writing` it needs no controller.
+class ExclusiveSession final : public VolumeSession, private VolumeWriter::Session {
+ public:
+  /// Creates a token unless `options` has one. `client_name` has the form of an owner.
+  ExclusiveSession(ClientContext& context, std::shared_ptr<CachedVolume> volume,
+                   OpenOptions options, std::string client_name);
+
+  /// Fences the former writer. This or the next must succeed before a connection's first request.
+  /// Neither has an effect on a session that is open already.
+  Task<Result<void>> open_session(Duration timeout);
+  /// Precondition: the options have no token.
+  void open_without_controllers();
+
+  bool accepts_connections() const override;
+  void add_connection(Connection& connection) override;
+  /// The last connection starts to release the volume, unless one was not closed cleanly since the
+  /// latest write.
+  void remove_connection(Connection& connection, bool is_clean) override;
+  Result<void> get_connection_status() const override;
+  bool is_closing() const override { return !closing_.is_empty(); }
+  bool is_releasing() const override { return is_releasing_; }
+
+  Task<Result<ReadView>> prepare_read(const Connection& connection, ExtentRange range) override {
+    return writer_.prepare_read(connection.number, range);
+  }
+  Task<Result<void>> prepare_write(const Connection& connection) override;
+  Task<Result<void>> write_patch(const Connection& connection, uint64_t block_number,
+                                 BlockPatch patch) override {
+    return writer_.write_patch(block_number, std::move(patch), connection.gate);
+  }
+  Task<Result<std::vector<bool>>> zero_blocks(const Connection& /*connection*/,
+                                              ExtentRange range) override {
+    return writer_.find_zeroed_blocks(range);
+  }
+
+  SessionReport make_report() const override;
+  void observe_record(const VolumeRecord& record) override;
+
+ private:
+  using State = SessionStateMachine::State;
+
+  Task<Result<void>> acquire_claim() override;
+  Task<Result<void>> end_generation(Generation generation) override;
+
+  // These hold `request_lock_`.
+  Task<Result<void>> run_open(TimePoint deadline);
+  Task<Result<void>> run_claim(TimePoint deadline);
+  Task<Result<void>> run_barrier(Generation generation, TimePoint deadline);
+  /// Returns the controller's refusal of a session that has never written. Its request displaces
+  /// an unreachable owner.
+  Task<Result<std::string>> run_refused_claim(TimePoint deadline);
+
+  Task<Result<void>> request_activation(TimePoint deadline);
+  Task<Result<SessionResponse>> request_claim(TimePoint deadline);
+  /// Fails if the peer has closed all connections, and has activated another session since.
+  Task<Result<void>> check_peer_connected();
+  Task<void> complete_session();
+  SessionHeader make_header(Uuid activation_id) const;
+  template <typename Request>
+  Task<Result<SessionResponse>> call_controller(Request request, TimePoint deadline);
+
+  std::string client_name_;
+  SessionStateMachine state_;
+  VolumeWriter writer_;
+  Semaphore request_lock_{1};
+  /// A connection has ended without a clean close, and none has written since.
+  bool is_interrupted_ = false;
+  bool is_releasing_ = false;
+  TaskScope closing_;
+};
+
+}  // namespace evac
