@@ -1,65 +1,104 @@
 #pragma once
 
+#include <variant>
+
 #include "map/records.h"
 
-/// The rules of "Ownership" in docs/protocol.md, as changes of a VolumeRecord.
+/// The state machine of a volume's writer sessions; see docs/takeover.md.
 namespace evac {
 
-/// What a connection learned when it opened an ordinary volume.
-struct OwnershipClaim {
-  /// False if the open showed another owner than `client`, or `client` as fenced. The connection
-  /// can then never write.
-  bool permits_writes(const std::string& client) const {
-    return !was_fenced && std::ranges::count(observed_fenced_owners, client) == 0 &&
-           (observed_owner.empty() || observed_owner == client);
-  }
-
-  /// Unique, and above that of every earlier open.
-  Generation generation = Generation::none;
-  Generation observed_generation = Generation::none;
-  std::string observed_owner;
-  bool was_fenced = false;
-  /// Set if the connection continues an earlier one; see compute_generation_limit.
-  Generation generation_limit = Generation::none;
-  /// Identify the host's cache and the open, if it has a limit.
-  HostCacheId cache_id = HostCacheId::none;
-  Uuid open_id;
-  /// See find_uncompared_generation.
-  Generation uncompared_generation = Generation::none;
-  bool has_lost_provisional_reads = false;
-  /// An open without controllers can lack the name of its client, and so `was_fenced`.
-  std::vector<std::string> observed_fenced_owners;
+enum class SessionPhase : uint8_t {
+  /// No activation can claim.
+  idle,
+  /// One activation reads under the volume's generation, and can claim.
+  activated,
+  /// That activation has claimed, and can write.
+  writing,
 };
 
-/// Returns the lowest generation at which `volume` can change from now on. A host that starts to
-/// cache the volume presents it at each reconnection.
-Generation compute_generation_limit(const VolumeRecord& volume);
+SessionPhase get_session_phase(const VolumeRecord& volume);
+/// True if the session of `activation_id` may adopt the generation of `volume`.
+bool has_activation(const VolumeRecord& volume, Uuid activation_id);
 
-/// Makes `claim` permit writes only to a client that had every generation from its limit onwards.
-/// Also sets its `uncompared_generation` and `has_lost_provisional_reads`.
-void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume);
+/// Returns a token with a random id for a session that begins now.
+SessionToken make_session_token(const VolumeRecord& volume);
+/// Returns the token for the destination of one live migration from `source`.
+SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken& source);
+/// True if no other session has claimed `volume`, and no eviction has occurred, since `token`
+/// began. Once false, it stays false. Also applies to shared volumes. For the last writer, the
+/// state machine compares the client's name in addition.
+bool is_eligible(const VolumeRecord& volume, const SessionToken& token);
 
-/// Makes `client` the owner at `claim.generation`. Repeating it changes nothing. A refusal is
-/// ErrorCode::fenced.
-Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
-                            const OwnershipClaim& claim);
+/// The sender of an event.
+struct SessionIdentity {
+  SessionToken token;
+  Uuid activation_id;
+  std::string client;
+};
 
-/// Ends the writer of `generation`, but keeps the owner. Returns false if it has ended already.
-/// `has_failed_write` means that a write of `generation` can still reach a replica, and
-/// `has_unanswered_write` that a client does not know when one took effect.
-bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write,
-                  bool has_unanswered_write);
+/// See ActivateSessionRequest.
+struct ActivateEvent {
+  SessionIdentity session;
+  Generation observed_generation = Generation::none;
+  bool is_new_token = false;
+  /// The controller's policy permits ending the writer of another token.
+  bool may_end_writer = false;
+};
 
-/// Ends the writer of `generation`, which has never written, or else keeps it from starting.
-void withdraw_claim(VolumeRecord& volume, Generation generation);
+/// See ClaimVolumeRequest.
+struct ClaimEvent {
+  SessionIdentity session;
+  WriterProcess writer;
+  bool is_standby = false;
+};
 
-/// True if the owner's writer has closed, so that only its other connections keep the ownership.
-bool is_release_pending(const VolumeRecord& volume);
+/// See RaiseBarrierRequest.
+struct BarrierEvent {
+  SessionIdentity session;
+  Generation generation = Generation::none;
+};
 
-/// Ends the ownership if its release is pending at `generation`.
-void release_ownership(VolumeRecord& volume, Generation generation);
+/// See ReleaseVolumeRequest.
+struct ReleaseEvent {
+  SessionIdentity session;
+  bool has_unknown_write = false;
+};
 
-/// Fences the owner, if any, and every connection that was opened up to the map's `revision`.
-void evict_owner(VolumeRecord& volume, Revision revision);
+/// Fences the owner, if any, and makes every token ineligible.
+struct EvictEvent {};
+
+/// The record stems from a rebuild of the map, which can have missed activations.
+struct RebuildEvent {
+  /// It can also have missed a claim that changed `last_writer`.
+  bool can_have_missed_claim = true;
+};
+
+using OwnershipEvent =
+    std::variant<ActivateEvent, ClaimEvent, BarrierEvent, ReleaseEvent, EvictEvent, RebuildEvent>;
+
+/// The numeric values are part of the wire format.
+enum class SessionOutcome : uint8_t {
+  /// The event has taken effect, now or earlier.
+  granted = 0,
+  /// The token is a successor that has not claimed. It has no activation.
+  standby = 1,
+  /// The token is eligible, but needs a new activation.
+  superseded = 2,
+  /// The session must not write.
+  refused = 3,
+};
+
+struct OwnershipDecision {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  SessionOutcome outcome = SessionOutcome::granted;
+  /// For SessionOutcome::refused: the error message of the session's writes.
+  std::string refusal;
+};
+
+/// Applies `event` to `volume`, which the map has at `revision`. A new generation exceeds
+/// `revision`. Repeating a session's event, at any later time, changes nothing.
+OwnershipDecision apply_ownership_event(VolumeRecord& volume, const OwnershipEvent& event,
+                                        Revision revision);
 
 }  // namespace evac

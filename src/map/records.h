@@ -7,6 +7,8 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "map/health_history.h"
+#include "map/old_host_caches.h"
+#include "map/session_state.h"
 
 /// The records of the map other than extent entries; see docs/map-format.md.
 namespace evac {
@@ -148,63 +150,6 @@ struct VolumeOrigin {
   uint32_t access_digest = 0;
 };
 
-/// The name under which one controller sees a client.
-struct ClientAlias {
-  static constexpr size_t kPositionalFieldCount = 2;
-
-  auto operator<=>(const ClientAlias&) const = default;
-
-  /// The client has derived `name` from its route to a controller that has not answered it.
-  bool is_predicted() const { return controller.empty(); }
-
-  std::string controller;
-  std::string name;
-  /// `name` has the source address of one of the client's routes, which can be translated. A client
-  /// has such aliases for all its routes, but only while a controller has not answered it.
-  bool is_source = false;
-};
-
-struct OwnerAliases {
-  std::string owner;
-  std::vector<ClientAlias> aliases;
-};
-
-/// Unique for each attached device, and for each export name that is printed with a limit; see
-/// make_host_cache_id.
-enum class HostCacheId : uint64_t { none = 0 };
-
-/// What a host caches across the connections that have one id; see map/host_caches.h.
-struct HostCache {
-  static constexpr size_t kPositionalFieldCount = 3;
-
-  HostCacheId id = HostCacheId::none;
-  /// An unfinished writer from this generation on can have changed a block that the host has read.
-  Generation uncompared_generation = Generation::none;
-  /// Identifies the first of those connections, if that is known.
-  Uuid open_id;
-  /// Set if the first open saw an unsettled volume. Reads can be provisional until this generation
-  /// is settled.
-  Generation unsettled_generation = Generation::none;
-  /// The connection that can have made such reads, until its first write has confirmed them.
-  std::optional<Uuid> provisional_open_id;
-  /// Another connection has followed that one, so the host can never write.
-  bool has_lost_provisional_reads = false;
-};
-
-/// Shows which ids can have lost their HostCache to a later one.
-struct HostCacheHistory {
-  static constexpr size_t kPositionalFieldCount = 3;
-
-  /// How many records the volume has ever had.
-  uint32_t added_count = 0;
-  /// Every displaced record is among the first `displacement_bound` of them.
-  uint32_t displacement_bound = 0;
-  /// That of the latest writer, whose record is not displaced.
-  HostCacheId writer_id = HostCacheId::none;
-  /// Like `displacement_bound`, for the records with an `unsettled_generation`.
-  uint32_t unsettled_displacement_bound = 0;
-};
-
 struct VolumeRecord {
   static constexpr size_t kPositionalFieldCount = 7;
 
@@ -228,11 +173,10 @@ struct VolumeRecord {
   std::string owner;
   /// Evicted and displaced owners, which cannot write until an operator unfences them.
   std::vector<std::string> fenced_owners;
-  /// The owner that has released the volume, until it has the next one.
-  std::string former_owner;
+  Reserved<std::string> old_former_owner;
+  /// Every block whose version is below this generation is decided, and on its whole write set.
   Generation settled_generation = Generation::none;
-  /// Raised before a silent owner is displaced, and reset by a controller that hears from it.
-  uint32_t challenge_count = 0;
+  ReservedTag old_challenge_count;
   /// For how much longer a leader must see the volume in the trash before it is purged.
   Duration trash_time_left{};
   /// The extents of a stripe group, and the consecutive blocks that each receives in turn. A volume
@@ -248,30 +192,25 @@ struct VolumeRecord {
   bool is_layout_unknown = false;
   /// Set if disks were missing in the latest rebuild.
   VolumeOrigin origin;
-  /// The value of `generation` when the latest owner followed another owner, or none.
-  Generation preceding_generation = Generation::none;
-  /// Of the latest owner and the fenced ones, if they have several names; see map/owner_aliases.h.
-  std::vector<OwnerAliases> owner_aliases;
-  /// The two latest writers that their owner superseded, or released after a failed or
-  /// unanswered write.
-  Generation unfinished_generation = Generation::none;
-  Generation earlier_unfinished_generation = Generation::none;
+  Reserved<Generation> old_preceding_generation;
+  ReservedTag old_owner_aliases;
+  Reserved<Generation> old_unfinished_generation;
+  ReservedTag old_earlier_unfinished_generation;
   /// Servers that lag can still acknowledge the writes of a superseded or evicted writer. No other
   /// writer starts until a controller has ruled that out.
   bool has_unconfirmed_fence = false;
-  std::vector<HostCache> host_caches;
-  /// The latest generations that were released before they were granted. A delayed request for one
-  /// is refused.
-  std::vector<Generation> withdrawn_claims;
+  Reserved<std::vector<OldHostCache>> old_host_caches;
+  ReservedTag old_withdrawn_claims;
   /// The origins of the consecutive rebuilds with missing disks that precede `origin`.
   std::vector<VolumeOrigin> earlier_origins;
-  HostCacheHistory host_cache_history;
+  Reserved<OldHostCacheHistory> old_host_cache_history;
   /// The value of `generation` before the consecutive rebuilds that have raised it last.
   Generation generation_before_rebuilds = Generation::none;
   /// Above the map's revision before the latest addition to `fenced_owners`, and before the latest
   /// removal from it.
   Revision fence_revision = Revision::none;
   Revision unfence_revision = Revision::none;
+  SessionState sessions;
   UnknownFields unknown_fields;
 };
 

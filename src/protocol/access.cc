@@ -20,10 +20,10 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::write_range:
     case Method::reserve_version:
     case Method::write_shared_range:
-    case Method::attach_volume:
+    case Method::claim_volume:
     case Method::release_volume:
-    case Method::mark_settled:
-    case Method::update_host_cache:
+    case Method::activate_session:
+    case Method::raise_barrier:
       return is_writer;
     case Method::offer_entry:
     case Method::replace_replica:
@@ -123,9 +123,9 @@ Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,
 }
 
 Result<void> CommitRateLimiter::admit_request(const RpcPeer& peer, uint16_t method) {
-  constexpr std::array kLimitedMethods = {Method::open_volume,       Method::attach_volume,
-                                          Method::release_volume,    Method::mark_settled,
-                                          Method::update_host_cache, Method::replace_replica};
+  constexpr std::array kLimitedMethods = {Method::open_volume,       Method::claim_volume,
+                                          Method::release_volume,    Method::activate_session,
+                                          Method::raise_barrier, Method::replace_replica};
   if (!is_restricted(peer.identity) || std::ranges::count(kLimitedMethods, Method{method}) == 0) {
     return {};
   }

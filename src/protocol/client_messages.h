@@ -22,16 +22,15 @@ struct DiskLocation {
   Revision revision = Revision::none;
 };
 
+/// Returns the current record of a volume, and commits nothing.
 struct OpenVolumeRequest {
   static constexpr Method kMethod = Method::open_volume;
   static constexpr size_t kPositionalFieldCount = 1;
   struct Response {
-    static constexpr size_t kPositionalFieldCount = 4;
+    static constexpr size_t kPositionalFieldCount = 3;
 
     ClusterRecord cluster;
     VolumeRecord volume;
-    /// The generation with which this opener may attach; above that of every earlier opener.
-    Generation generation = Generation::none;
     Revision revision = Revision::none;
     /// As requested, or because of the sender's certificate.
     bool is_read_only = false;
@@ -46,11 +45,6 @@ struct OpenVolumeRequest {
   ClientIdentity client;
   /// See CertificateRegistry::get_revocation_digest. Absent if the sender needs no serials.
   std::optional<uint64_t> revocation_digest;
-  /// The generation with which the sender writes for other connections of `client`.
-  Generation held_generation = Generation::none;
-  /// See OwnershipClaim.
-  HostCacheId cache_id = HostCacheId::none;
-  Uuid open_id;
 };
 
 struct LookupExtentsRequest {

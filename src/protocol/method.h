@@ -58,16 +58,16 @@ enum class Method : uint16_t {
 
   // Served by controllers, for clients.
   open_volume = 200,
-  attach_volume = 201,
+  claim_volume = 201,
   lookup_extents = 202,
   lookup_disks = 203,
   replace_replica = 204,
   report_latency = 205,
   list_volumes = 206,
   release_volume = 220,
-  mark_settled = 221,
+  activate_session = 221,
   report_sessions = 222,
-  update_host_cache = 223,
+  raise_barrier = 223,
   list_revoked_serials = 230,
 
   // Served by controllers, for operators.

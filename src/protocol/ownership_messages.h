@@ -7,8 +7,7 @@
 #include "map/volume_reference.h"
 #include "protocol/method.h"
 
-/// Requests to controllers about the owners and connections of volumes; see "Ownership" in
-/// docs/protocol.md.
+/// Requests to controllers about the sessions and owners of volumes; see docs/takeover.md.
 namespace evac {
 
 /// The NBD client for which a gateway acts. If `host` is empty, the sender acts for itself.
@@ -32,149 +31,133 @@ struct SenderHost {
 /// They differ on a host with several interfaces.
 using SenderHosts = std::vector<SenderHost>;
 
-/// Takes the ownership of an ordinary volume. A refusal is ErrorCode::fenced.
-struct AttachVolumeRequest {
-  static constexpr Method kMethod = Method::attach_volume;
-  static constexpr size_t kPositionalFieldCount = 2;
-  struct Response {
-    static constexpr size_t kPositionalFieldCount = 0;
-
-    /// The name of the client.
-    std::string owner;
-    /// `held_generation` is still that of the volume.
-    bool is_held = false;
-    bool is_settled = false;
-    /// If set, nothing was changed: the sender must repeat the request with this
-    /// `confirmed_generation`.
-    Generation unconfirmed_generation = Generation::none;
-    /// See VolumeRecord.
-    Generation unfinished_generation = Generation::none;
-    Generation earlier_unfinished_generation = Generation::none;
-  };
-
-  VolumeId volume = VolumeId::none;
-  /// These three and `was_fenced` form an OwnershipClaim.
-  Generation generation = Generation::none;
-  Generation observed_generation = Generation::none;
-  std::string observed_owner;
-  ClientIdentity client;
-  /// The generation with which the sender writes for other connections of `client`. If there is
-  /// one, the request only checks it.
-  Generation held_generation = Generation::none;
-  bool was_fenced = false;
-  SenderHosts hosts;
-  /// Present if `client` can have closed the connection without the sender's knowledge. A writer
-  /// that has existed since the open is then superseded only if it has at most this generation.
-  std::optional<Generation> confirmed_generation;
-  HostCacheId cache_id = HostCacheId::none;
-};
-
-/// A connection with `cache_id` was opened without controllers, has got a writer or has closed
-/// cleanly; see map/host_caches.h.
-struct UpdateHostCacheRequest {
-  static constexpr Method kMethod = Method::update_host_cache;
+/// Identifies one activation of a session of an ordinary volume. Every request that has it is
+/// idempotent, also if a duplicate arrives after later requests.
+struct SessionHeader {
   static constexpr size_t kPositionalFieldCount = 5;
-  using Response = EmptyResponse;
 
   VolumeId volume = VolumeId::none;
-  HostCacheId cache_id = HostCacheId::none;
-  Uuid open_id;
-  /// None if the connection has not written.
-  Generation writer_generation = Generation::none;
-  bool is_closed = false;
-  /// Set only for an open; see HostCache.
-  Generation uncompared_generation = Generation::none;
+  SessionToken token;
+  /// Random, and new for each ActivateSessionRequest.
+  Uuid activation_id;
+  ClientIdentity client;
+  SenderHosts hosts;
 };
 
-/// The sender's last writable connection of `client` has closed cleanly. Ends the writer of
-/// `generation`, if any, and then the ownership, unless the owner has another writer or connection.
+/// A refusal is a decision, not an error. After a transient error the outcome is unknown, and the
+/// sender repeats the request.
+struct SessionResponse {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  OwnershipDecision decision;
+  /// The record after the request. A granted session uses its `generation`.
+  VolumeRecord volume;
+  /// At or above the commit of that generation. Only extent entries that were observed at this
+  /// revision or later can make a read final.
+  Revision revision = Revision::none;
+};
+
+/// Precedes the first read of each writable open or reconnection. Takes up to 4 s if the same
+/// client has a writer with another token.
+///
+/// - granted: a new generation is committed, and any former writer has ended.
+/// - standby: nothing is committed. The first write sends a claim with `is_standby`.
+/// - superseded: `observed_generation` is outdated. While its connection is still being opened, or
+///   if its token is in no export name, the sender repeats the request with the new generation.
+/// - refused: the connection only reads.
+///
+/// After standby and refused too, reads carry the returned generation and return only decided
+/// versions, because the token can activate later with its cache.
+struct ActivateSessionRequest {
+  static constexpr Method kMethod = Method::activate_session;
+  static constexpr size_t kPositionalFieldCount = 3;
+  using Response = SessionResponse;
+
+  SessionHeader header;
+  /// The volume's latest generation that the sender knows.
+  Generation observed_generation = Generation::none;
+  /// The token was made for this open, and its `limit` is ignored. If the request is granted, the
+  /// limit is the returned `sessions.last_claim`. If it is refused, the token never activates.
+  bool is_new_token = false;
+};
+
+/// Precedes the first write of an activation, and takes the ownership. It returns once no former
+/// writer can get an acknowledgement.
+///
+/// - granted: the session writes under the returned generation, which a barrier can have raised.
+/// - superseded: the session activates again, or closes the connection of an export name's token.
+/// - refused: the write fails with ErrorCode::fenced.
+///
+/// A connection whose activation was refused sends it too, and fails the write whatever the
+/// response: the request is never granted, but displaces an owner that is unreachable.
+struct ClaimVolumeRequest {
+  static constexpr Method kMethod = Method::claim_volume;
+  static constexpr size_t kPositionalFieldCount = 3;
+  using Response = SessionResponse;
+
+  SessionHeader header;
+  /// The `instance` of the sender's reports, and the highest `sequence_number` that it has used.
+  WriterProcess writer;
+  /// The activation's outcome was standby. One commit then activates, claims and transfers the
+  /// ownership.
+  bool is_standby = false;
+};
+
+/// Ends `generation`, in which a write has an unknown outcome, and keeps the activation and its
+/// claim. If granted, the returned generation is higher. The other outcomes are those of a claim.
+struct RaiseBarrierRequest {
+  static constexpr Method kMethod = Method::raise_barrier;
+  static constexpr size_t kPositionalFieldCount = 2;
+  using Response = SessionResponse;
+
+  SessionHeader header;
+  Generation generation = Generation::none;
+};
+
+/// The session has closed cleanly, and has no write in progress. Ends its activation, so that a
+/// delayed claim fails, and the ownership if the token is the last writer. Always granted. A token
+/// that is not the last writer and has sent no claim needs no release.
 struct ReleaseVolumeRequest {
   static constexpr Method kMethod = Method::release_volume;
-  static constexpr size_t kPositionalFieldCount = 3;
-  using Response = EmptyResponse;
+  static constexpr size_t kPositionalFieldCount = 2;
+  using Response = SessionResponse;
 
-  VolumeId volume = VolumeId::none;
-  Generation generation = Generation::none;
-  bool has_failed_write = false;
-  ClientIdentity client;
-  /// The connections that `instance` has reported with up to this `latest_claim` are closed.
-  Uuid instance;
-  Generation latest_claim = Generation::none;
-  SenderHosts hosts;
-  /// The writer of `generation` has had no failed write and no unanswered one.
-  bool is_completed = false;
-  /// A connection of that writer has ended before it had the replies to all its writes.
-  bool has_unanswered_write = false;
-  /// The generations whose AttachVolumeRequest has no result, and can still be granted.
-  std::vector<Generation> unanswered_claims;
+  SessionHeader header;
+  /// Since its latest barrier, the activation has sent a write that was not acknowledged, and that
+  /// a replica can hold or still receive.
+  bool has_unknown_write = false;
 };
 
-/// Records that the replicas of every extent agree on the versions below `generation`. Has no
-/// effect unless the volume still has that generation and `extent_count`.
-struct MarkSettledRequest {
-  static constexpr Method kMethod = Method::mark_settled;
-  static constexpr size_t kPositionalFieldCount = 3;
-  using Response = EmptyResponse;
-
-  VolumeId volume = VolumeId::none;
-  Generation generation = Generation::none;
-  uint32_t extent_count = 0;
-};
-
-/// The connections of one client to one volume, or none if the sender only caches the volume.
+/// The connections of one session, or none if the sender only caches the volume.
 struct SessionReport {
-  static constexpr size_t kPositionalFieldCount = 5;
+  static constexpr size_t kPositionalFieldCount = 6;
 
   VolumeId volume = VolumeId::none;
   ClientIdentity client;
+  /// As opened. A writable open whose activation was refused does not count as read-only.
   bool is_read_only = false;
   uint32_t connection_count = 0;
-  /// The generation with which they write, if any.
-  Generation generation = Generation::none;
-  /// The highest generation that opening them allocated.
-  Generation latest_claim = Generation::none;
-  /// The last connection has recently ended without a clean close.
-  bool is_interrupted = false;
-  /// The writer of a shared volume can have no generation.
-  bool has_writer = false;
-  /// The session sends no write of a lower generation.
-  std::optional<Generation> known_generation;
-  /// That of the latest writer which was superseded without a failed or unanswered write.
-  Generation completed_generation = Generation::none;
-};
-
-struct SessionStatus {
-  static constexpr size_t kPositionalFieldCount = 5;
-
-  /// The volume does not exist, is in the trash, or is not for the sender.
-  bool is_deleted = false;
-  Generation generation = Generation::none;
-  Generation settled_generation = Generation::none;
-  std::string owner;
-  std::string name;
-  uint64_t size_bytes = 0;
-  std::string former_owner;
-  Generation preceding_generation = Generation::none;
-  /// The highest one that the owner's sessions have reported.
-  Generation completed_generation = Generation::none;
-  std::vector<std::string> fenced_owners;
-  Generation unfinished_generation = Generation::none;
-  std::vector<HostCache> host_caches;
-  HostCacheHistory host_cache_history;
+  TokenId token = TokenId::none;
+  /// The generation under which the session sends writes without asking a controller, or for which
+  /// its claim is in progress. `volume fence` waits until it is absent or current.
+  std::optional<Generation> write_generation;
 };
 
 inline constexpr Duration kSessionReportInterval = 2s;
 inline constexpr Duration kReportLifetime = 2 * kSessionReportInterval;
 
-/// Replaces the previous report of `instance`. Sent to every controller.
+/// Replaces the previous report of `instance`. Sent to every controller at each interval, and at
+/// once when a connection opens or ends.
 struct ReportSessionsRequest {
   static constexpr Method kMethod = Method::report_sessions;
   static constexpr size_t kPositionalFieldCount = 2;
   struct Response {
-    static constexpr size_t kPositionalFieldCount = 3;
+    static constexpr size_t kPositionalFieldCount = 2;
 
-    /// One element for each of `sessions`.
-    std::vector<SessionStatus> statuses;
+    /// One element for each of `sessions`. Absent if the volume does not exist, is in the trash, or
+    /// is not for the sender.
+    std::vector<std::optional<VolumeRecord>> volumes;
+    /// A controller can lag, so the sender ignores records that are older than those it has.
     Revision revision = Revision::none;
     /// The address under which this controller sees the sender.
     std::string sender_host;
@@ -191,6 +174,8 @@ struct ReportSessionsRequest {
   SenderHosts hosts;
   /// See CertificateRegistry::get_revocation_digest. Absent if the sender needs no serials.
   std::optional<uint64_t> revocation_digest;
+  /// One counter for all controllers, incremented whenever `sessions` is collected.
+  uint64_t sequence_number = 0;
 };
 
 struct ConnectionInfo {

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "map/session_state.h"
+
+/// Parts of a volume record of format 3. Only migrate_volume_ownership reads them.
+namespace evac {
+
+struct OldHostCache {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  TokenId id = TokenId::none;
+  /// An unfinished writer from this generation on can have changed a block that the host has read.
+  Generation uncompared_generation = Generation::none;
+  Uuid open_id;
+  Generation unsettled_generation = Generation::none;
+  /// If either is set, the host can have read a block that was not decided.
+  std::optional<Uuid> provisional_open_id;
+  bool has_lost_provisional_reads = false;
+};
+
+struct OldHostCacheHistory {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  uint32_t added_count = 0;
+  /// Above 0 if a record was dropped for lack of space.
+  uint32_t displacement_bound = 0;
+  /// The latest cache that has written. A writer without a cache id can have followed it.
+  TokenId writer_id = TokenId::none;
+  uint32_t unsettled_displacement_bound = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/ids.h"
+
+/// The part of a volume's record that orders its writer sessions; see docs/takeover.md.
+namespace evac {
+
+enum class TokenId : uint64_t { none = 0 };
+
+/// The `last_claim` of a new volume.
+inline constexpr Generation kInitialClaim{1};
+inline constexpr size_t kMaximumPredecessorCount = 2;
+
+/// Identifies a session, which is one cache of a volume's blocks, across its connections.
+struct SessionToken {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  auto operator<=>(const SessionToken&) const = default;
+
+  TokenId id = TokenId::none;
+  /// The volume's `last_claim` when the session began.
+  Generation limit = Generation::none;
+  /// Set for the destination of a live migration: the sessions whose cache it inherits.
+  std::vector<TokenId> predecessors;
+};
+
+/// One writable open or reconnection of a session.
+struct Activation {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  /// Random, and chosen by the session.
+  Uuid id;
+  TokenId token = TokenId::none;
+  /// Has the form of VolumeRecord::owner.
+  std::string client;
+};
+
+/// The client thread that sends the writes of an activation.
+struct WriterProcess {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  Uuid instance;
+  /// Every report of `instance` with a higher sequence number lists the session while it has a
+  /// connection.
+  uint64_t report_sequence_number = 0;
+};
+
+/// Only apply_ownership_event changes it.
+struct SessionState {
+  static constexpr size_t kPositionalFieldCount = 6;
+
+  /// The only activation that can claim or write.
+  std::optional<Activation> activation;
+  /// Present once `activation` has claimed the volume.
+  std::optional<WriterProcess> writer;
+  /// The token and the client of the latest claim. An eviction clears them.
+  TokenId last_writer = TokenId::none;
+  std::string last_owner;
+  /// Raised whenever the caches of all sessions other than `last_writer` can become outdated.
+  Generation last_claim = kInitialClaim;
+  /// False until the first event, and in a record of formats 1 to 3.
+  bool is_initialized = false;
+  /// Identifies a pending query whether any controller still receives the owner's reports.
+  Revision challenge = Revision::none;
+  UnknownFields unknown_fields;
+};
+
+}  // namespace evac
