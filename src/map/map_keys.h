@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "map/extent_entry.h"
 #include "map/map_store.h"
+#include "map/ownership_migration.h"
 #include "map/records.h"
 
 /// The layout of the map in the MapStore; see docs/map-format.md.
@@ -81,7 +82,11 @@ KeyValue encode_record(std::string_view key, const Record& record) {
 
 template <typename Record>
 Result<Record> decode_record(std::string_view value) {
-  return decode_value<Record>(EVAC_TRY(parse_record(value)));
+  Result<Record> record = decode_value<Record>(EVAC_TRY(parse_record(value)));
+  if constexpr (std::is_same_v<Record, VolumeRecord>) {
+    if (record) migrate_volume_ownership(*record);
+  }
+  return record;
 }
 
 /// Returns the change that starts a timeline.

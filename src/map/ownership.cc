@@ -1,123 +1,242 @@
 #include "map/ownership.h"
 
-#include "map/host_caches.h"
+#include "runtime/runtime.h"
 
 namespace evac {
 namespace {
 
-constexpr size_t kMaximumWithdrawnClaimCount = 16;
+bool has_predecessor(const SessionToken& token, TokenId id) {
+  return id != TokenId::none && std::ranges::count(token.predecessors, id) > 0;
+}
 
-Result<void> check_claim(const VolumeRecord& volume, const std::string& client,
-                         const OwnershipClaim& claim) {
-  if (std::ranges::count(volume.fenced_owners, client) > 0) {
-    return make_error(ErrorCode::fenced,
-                      "write refused: {0} is fenced from volume '{1}'{2} until an operator runs "
-                      "`evac volume unfence {1} {0}`",
-                      client, volume.name,
-                      volume.has_owner() ? fmt::format(" (owned by {})", volume.owner) : "");
-  }
-  if (volume.has_owner() && volume.owner != client) {
-    return make_error(ErrorCode::fenced, "write refused: volume '{}' is owned by {}", volume.name,
-                      volume.owner);
-  }
-  const bool is_superseded = claim.generation < volume.generation;
-  const bool is_released =
-      (claim.generation == volume.generation && !volume.former_owner.empty()) ||
-      std::ranges::count(volume.withdrawn_claims, claim.generation) > 0;
-  const bool is_latest_owner = (volume.owner == client || volume.former_owner == client) &&
-                               volume.preceding_generation <= claim.observed_generation;
-  const bool is_unchanged = claim.observed_generation == volume.generation;
-  if (!is_superseded && !is_released && (is_latest_owner || is_unchanged) &&
-      claim.permits_writes(client)) {
+/// Two hosts with one export name have two caches.
+bool is_last_writer(const SessionState& state, const SessionIdentity& session) {
+  return state.last_writer == session.token.id && state.last_owner == session.client;
+}
+
+bool has_unchanged_history(const SessionState& state, const SessionToken& token) {
+  return state.last_claim == token.limit || has_predecessor(token, state.last_writer);
+}
+
+/// The transitions of one record at one revision of the map.
+class OwnershipMachine {
+ public:
+  OwnershipMachine(VolumeRecord& volume, Revision revision)
+      : volume_(volume), state_(volume.sessions), revision_(revision) {}
+
+  OwnershipDecision operator()(const ActivateEvent& event) {
+    const SessionIdentity& session = event.session;
+    if (is_activated(session)) return {};
+    if (!event.is_new_token && !has_eligible_token(session)) return make_refusal(session);
+    const bool is_successor =
+        !session.token.predecessors.empty() && !is_last_writer(state_, session);
+    const bool is_contended = has_other_writer(volume_, session);
+    if (is_fenced_client(volume_, session.client) || (is_contended && !event.may_end_writer)) {
+      // The session will cache blocks that the writer changes under its present claim.
+      if (is_contended && !event.is_new_token) raise_claim();
+      return make_refusal(session);
+    }
+    if (is_successor && !is_contended) return {SessionOutcome::standby};
+    if (event.observed_generation != volume_.generation) return {SessionOutcome::superseded};
+    start_activation(session);
     return {};
   }
-  return make_error(ErrorCode::fenced,
-                    "write refused: volume '{}' was fenced or has had another writer since this "
-                    "connection was opened; reconnect to write",
-                    volume.name);
-}
 
-void record_unfinished_writer(VolumeRecord& volume) {
-  volume.earlier_unfinished_generation =
-      std::exchange(volume.unfinished_generation, volume.generation);
-}
+  OwnershipDecision operator()(const ClaimEvent& event) {
+    const SessionIdentity& session = event.session;
+    const bool is_succession = event.is_standby && !is_last_writer(state_, session);
+    if (!may_own(session, is_succession)) return make_refusal(session);
+    if (is_succession) {
+      if (has_other_writer(volume_, session)) return make_refusal(session);
+      start_activation(session);
+    }
+    if (!is_activated(session)) return {SessionOutcome::superseded};
+    if (state_.writer) return {};
+    state_.writer = event.writer;
+    state_.last_writer = session.token.id;
+    state_.last_owner = volume_.owner = session.client;
+    state_.last_writer_activation = session.activation_id;
+    state_.challenge = Revision::none;
+    raise_claim();
+    return {};
+  }
+
+  OwnershipDecision operator()(const BarrierEvent& event) {
+    if (!is_activated(event.session)) {
+      return may_own(event.session, false) ? OwnershipDecision{SessionOutcome::superseded}
+                                           : make_refusal(event.session);
+    }
+    if (event.generation == volume_.generation) raise_generation(state_.writer.has_value());
+    return {};
+  }
+
+  OwnershipDecision operator()(const ReleaseEvent& event) {
+    if (is_activated(event.session)) {
+      // On a settled volume, this makes the writer's versions known as saved.
+      if (state_.writer) raise_generation(event.has_unknown_write);
+      state_.writer.reset();
+      state_.activation.reset();
+    }
+    if (state_.last_writer == event.session.token.id &&
+        state_.last_writer_activation == event.session.activation_id) {
+      volume_.owner.clear();
+      state_.challenge = Revision::none;
+    }
+    return {};
+  }
+
+  OwnershipDecision operator()(const EvictEvent&) {
+    if (volume_.has_owner()) {
+      volume_.fenced_owners.push_back(std::exchange(volume_.owner, {}));
+      volume_.fence_revision = Revision{std::to_underlying(revision_) + 1};
+    }
+    end_all_sessions(state_.writer || volume_.is_shared);
+    return {};
+  }
+
+  OwnershipDecision operator()(const RebuildEvent&) {
+    end_all_sessions(true);
+    // The values of a lost or diverged history are not comparable with those of this map.
+    volume_.generation = state_.last_claim = Generation{std::to_underlying(revision_) + 1};
+    // The rebuilt entries can have other members than those that were settled.
+    volume_.settled_generation = Generation::none;
+    return {};
+  }
+
+ private:
+  bool is_activated(const SessionIdentity& session) const {
+    return has_activation(volume_, session.activation_id) &&
+           state_.activation->token == session.token.id;
+  }
+
+  bool has_eligible_token(const SessionIdentity& session) const {
+    return is_last_writer(state_, session) || has_unchanged_history(state_, session.token);
+  }
+
+  /// True if a predecessor of `token` is the owner's latest writer or activation.
+  bool succeeds_owner(const SessionToken& token) const {
+    return has_predecessor(token, state_.last_writer) ||
+           (state_.activation && state_.activation->client == volume_.owner &&
+            has_predecessor(token, state_.activation->token));
+  }
+
+  bool may_own(const SessionIdentity& session, bool is_succession) const {
+    return has_eligible_token(session) && !is_fenced_client(volume_, session.client) &&
+           (!volume_.has_owner() || volume_.owner == session.client ||
+            (is_succession && succeeds_owner(session.token)));
+  }
+
+  OwnershipDecision make_refusal(const SessionIdentity& session) const {
+    return {SessionOutcome::refused, describe_refusal(volume_, session.client)};
+  }
+
+  Generation get_successor(Generation generation) const {
+    return Generation{std::max(std::to_underlying(generation), std::to_underlying(revision_)) + 1};
+  }
+
+  void raise_claim() { state_.last_claim = get_successor(state_.last_claim); }
+
+  /// `can_have_unknown_write` concerns the generation that ends.
+  void raise_generation(bool can_have_unknown_write) {
+    const bool stays_settled = volume_.is_settled() && !can_have_unknown_write;
+    volume_.generation = get_successor(volume_.generation);
+    if (stays_settled) volume_.settled_generation = volume_.generation;
+  }
+
+  void end_activation(bool can_have_writer) {
+    raise_generation(can_have_writer);
+    volume_.has_unconfirmed_fence |= can_have_writer;
+    if (can_have_writer) state_.challenge = Revision::none;
+    state_.writer.reset();
+    state_.activation.reset();
+  }
+
+  void start_activation(const SessionIdentity& session) {
+    end_activation(state_.writer.has_value());
+    state_.activation = {session.activation_id, session.token.id, session.client};
+    if (is_last_writer(state_, session)) state_.last_writer_activation = session.activation_id;
+  }
+
+  void end_all_sessions(bool can_have_writer) {
+    end_activation(can_have_writer);
+    state_.last_writer = TokenId::none;
+    state_.last_owner.clear();
+    state_.last_writer_activation = {};
+    state_.challenge = Revision::none;
+    raise_claim();
+  }
+
+  VolumeRecord& volume_;
+  SessionState& state_;
+  Revision revision_;
+};
 
 }  // namespace
 
-Generation compute_generation_limit(const VolumeRecord& volume) {
-  return Generation{std::to_underlying(volume.generation) + (volume.has_owner() ? 0 : 1)};
+SessionPhase get_session_phase(const VolumeRecord& volume) {
+  if (volume.sessions.writer) return SessionPhase::writing;
+  return volume.sessions.activation ? SessionPhase::activated : SessionPhase::idle;
 }
 
-void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume) {
-  const Generation limit = claim.generation_limit;
-  claim.has_lost_provisional_reads =
-      has_lost_provisional_reads(volume, claim.cache_id, claim.open_id);
-  claim.uncompared_generation = find_uncompared_generation(volume, claim.cache_id, claim.open_id);
-  if (claim.uncompared_generation != Generation::none) {
-    // The host's reads have fenced the writers below its limit.
-    claim.uncompared_generation = std::max(claim.uncompared_generation, limit);
+bool has_activation(const VolumeRecord& volume, Uuid activation_id) {
+  return volume.sessions.activation && volume.sessions.activation->id == activation_id;
+}
+
+bool is_fenced_client(const VolumeRecord& volume, const std::string& client) {
+  return std::ranges::count(volume.fenced_owners, client) > 0;
+}
+
+std::string describe_refusal(const VolumeRecord& volume, const std::string& client) {
+  const std::string owner = volume.has_owner() ? fmt::format(" (owned by {})", volume.owner) : "";
+  if (is_fenced_client(volume, client)) {
+    return fmt::format(
+        "write refused: {0} is fenced from volume '{1}'{2} until an operator runs "
+        "`evac volume unfence {1} {0}`",
+        client, volume.name, owner);
   }
-  if (limit == Generation::none || volume.generation < limit) return;
-  claim.observed_owner = volume.has_owner() ? volume.owner : volume.former_owner;
-  claim.was_fenced |= claim.observed_owner.empty() || volume.preceding_generation >= limit;
-}
-
-Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
-                            const OwnershipClaim& claim) {
-  EVAC_TRY(check_claim(volume, client, claim));
-  const bool has_no_writer = volume.generation == Generation::none || !volume.former_owner.empty();
-  if (has_no_writer && volume.is_settled()) volume.settled_generation = claim.generation;
-  if (!volume.has_owner() && volume.former_owner != client &&
-      claim.generation > volume.generation) {
-    volume.preceding_generation = volume.generation;
+  if (volume.has_owner() && volume.owner != client) {
+    return fmt::format("write refused: volume '{}' is owned by {}", volume.name, volume.owner);
   }
-  if (!has_no_writer && claim.generation > volume.generation) {
-    if (volume.has_owner()) record_unfinished_writer(volume);
-    volume.has_unconfirmed_fence = true;
+  return fmt::format(
+      "write refused: volume '{}'{} was fenced or has had another writer since this session began; "
+      "reconnect to write, with newly printed options or a new attachment",
+      volume.name, owner);
+}
+
+SessionToken make_session_token(const VolumeRecord& volume) {
+  return {TokenId{std::max<uint64_t>(get_random().draw_uuid().low, 1)}, volume.sessions.last_claim};
+}
+
+SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken& source) {
+  SessionToken token{make_session_token(volume).id, source.limit, {source.id}};
+  // The guest has not written since its previous migration.
+  if (has_predecessor(source, volume.sessions.last_writer)) {
+    token.predecessors.push_back(volume.sessions.last_writer);
   }
-  std::erase_if(volume.withdrawn_claims,
-                [&](Generation generation) { return generation < claim.generation; });
-  volume.generation = claim.generation;
-  volume.owner = client;
-  volume.former_owner.clear();
-  volume.challenge_count = 0;
-  return {};
+  return token;
 }
 
-bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write,
-                  bool has_unanswered_write) {
-  if (!volume.has_owner() || volume.generation != generation) return false;
-  if (is_release_pending(volume)) return false;
-  volume.former_owner = volume.owner;
-  if (has_failed_write || has_unanswered_write) record_unfinished_writer(volume);
-  if (has_failed_write) volume.generation = Generation{std::to_underlying(generation) + 1};
-  return true;
+bool is_eligible(const VolumeRecord& volume, const SessionToken& token) {
+  return (token.id != TokenId::none && volume.sessions.last_writer == token.id) ||
+         has_unchanged_history(volume.sessions, token);
 }
 
-void withdraw_claim(VolumeRecord& volume, Generation generation) {
-  std::vector<Generation>& claims = volume.withdrawn_claims;
-  close_writer(volume, generation, false, false);
-  if (generation <= volume.generation || std::ranges::count(claims, generation) > 0) return;
-  if (claims.size() >= kMaximumWithdrawnClaimCount) claims.erase(claims.begin());
-  claims.push_back(generation);
+bool has_other_writer(const VolumeRecord& volume, const SessionIdentity& session) {
+  const SessionState& state = volume.sessions;
+  return state.writer && !is_last_writer(state, session) &&
+         !has_predecessor(session.token, state.last_writer);
 }
 
-bool is_release_pending(const VolumeRecord& volume) {
-  return volume.has_owner() && volume.owner == volume.former_owner;
-}
-
-void release_ownership(VolumeRecord& volume, Generation generation) {
-  if (is_release_pending(volume) && volume.generation == generation) volume.owner.clear();
-}
-
-void evict_owner(VolumeRecord& volume, Revision revision) {
-  if (volume.has_owner()) {
-    volume.fenced_owners.push_back(std::exchange(volume.owner, {}));
-    volume.fence_revision = Revision{std::to_underlying(revision) + 1};
-  }
-  volume.former_owner.clear();
-  volume.challenge_count = 0;
-  volume.generation = Generation{std::to_underlying(revision) + 1};
+OwnershipDecision apply_ownership_event(VolumeRecord& volume, const OwnershipEvent& event,
+                                        Revision revision) {
+  const Generation previous_generation = volume.generation;
+  OwnershipDecision decision = std::visit(OwnershipMachine(volume, revision), event);
+  SessionState& state = volume.sessions;
+  state.is_initialized |= volume.generation != previous_generation;
+  EVAC_CHECK(volume.settled_generation <= volume.generation);
+  EVAC_CHECK(!state.writer || (state.activation && state.activation->token == state.last_writer &&
+                               volume.owner == state.last_owner));
+  return decision;
 }
 
 }  // namespace evac

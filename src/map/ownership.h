@@ -19,6 +19,9 @@ enum class SessionPhase : uint8_t {
 SessionPhase get_session_phase(const VolumeRecord& volume);
 /// True if the session of `activation_id` may adopt the generation of `volume`.
 bool has_activation(const VolumeRecord& volume, Uuid activation_id);
+bool is_fenced_client(const VolumeRecord& volume, const std::string& client);
+/// Returns the error message for the writes of a session of `client` that must not write.
+std::string describe_refusal(const VolumeRecord& volume, const std::string& client);
 
 /// Returns a token with a random id for a session that begins now.
 SessionToken make_session_token(const VolumeRecord& volume);
@@ -35,6 +38,9 @@ struct SessionIdentity {
   Uuid activation_id;
   std::string client;
 };
+
+/// True if `volume` has a writer that is neither `session` nor its predecessor.
+bool has_other_writer(const VolumeRecord& volume, const SessionIdentity& session);
 
 /// See ActivateSessionRequest.
 struct ActivateEvent {
@@ -67,11 +73,9 @@ struct ReleaseEvent {
 /// Fences the owner, if any, and makes every token ineligible.
 struct EvictEvent {};
 
-/// The record stems from a rebuild of the map, which can have missed activations.
-struct RebuildEvent {
-  /// It can also have missed a claim that changed `last_writer`.
-  bool can_have_missed_claim = true;
-};
+/// The record stems from a rebuild of the map, which can have missed claims. Makes every token
+/// ineligible, and keeps the owner.
+struct RebuildEvent {};
 
 using OwnershipEvent =
     std::variant<ActivateEvent, ClaimEvent, BarrierEvent, ReleaseEvent, EvictEvent, RebuildEvent>;
@@ -97,7 +101,7 @@ struct OwnershipDecision {
 };
 
 /// Applies `event` to `volume`, which the map has at `revision`. A new generation exceeds
-/// `revision`. Repeating a session's event, at any later time, changes nothing.
+/// `revision`. A duplicate of a granted event, at any later time, ends no other activation.
 OwnershipDecision apply_ownership_event(VolumeRecord& volume, const OwnershipEvent& event,
                                         Revision revision);
 

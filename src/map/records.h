@@ -204,7 +204,7 @@ struct VolumeRecord {
   /// The origins of the consecutive rebuilds with missing disks that precede `origin`.
   std::vector<VolumeOrigin> earlier_origins;
   Reserved<OldHostCacheHistory> old_host_cache_history;
-  /// The value of `generation` before the consecutive rebuilds that have raised it last.
+  /// The value of `sessions.last_claim` before the consecutive rebuilds that have raised it last.
   Generation generation_before_rebuilds = Generation::none;
   /// Above the map's revision before the latest addition to `fenced_owners`, and before the latest
   /// removal from it.

@@ -63,10 +63,12 @@ struct SessionState {
   std::string last_owner;
   /// Raised whenever the caches of all sessions other than `last_writer` can become outdated.
   Generation last_claim = kInitialClaim;
-  /// False until the first event, and in a record of formats 1 to 3.
+  /// False until the first generation, and in a record of formats 1 to 3.
   bool is_initialized = false;
   /// Identifies a pending query whether any controller still receives the owner's reports.
   Revision challenge = Revision::none;
+  /// The latest activation of `last_writer`. Only its release ends the ownership.
+  Uuid last_writer_activation;
   UnknownFields unknown_fields;
 };
 

@@ -26,16 +26,18 @@ bool has_other_access(const VolumeRecord& volume, const VolumeOrigin& origin,
 bool has_later_owner(const VolumeRecord& volume, const VolumeRecord& copy) {
   const Generation generation = get_owner_generation(copy);
   if (generation != get_owner_generation(volume)) return generation > get_owner_generation(volume);
-  // A rebuilt copy can have missed the release of its owner, which keeps the generation.
-  return generation == copy.generation || !copy.has_owner();
+  // A rebuilt copy can have missed the release of its owner, which keeps `last_claim`.
+  return generation == copy.sessions.last_claim || !copy.has_owner();
 }
 
 }  // namespace
 
 Generation get_owner_generation(const VolumeRecord& volume) {
-  return Revision{std::to_underlying(volume.generation)} == volume.origin.revision_base
+  const Generation base{std::to_underlying(volume.origin.revision_base)};
+  // The `last_claim` of a migrated record exceeds its generation.
+  return base != Generation::none && (volume.sessions.last_claim == base || volume.generation == base)
              ? volume.generation_before_rebuilds
-             : volume.generation;
+             : volume.sessions.last_claim;
 }
 
 uint32_t compute_access_digest(const VolumeRecord& volume) {
@@ -59,16 +61,13 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   if (has_later_owner(volume, copy)) {
     volume.generation_before_rebuilds = get_owner_generation(copy);
     volume.owner = copy.owner;
-    volume.former_owner = copy.former_owner;
-    volume.preceding_generation = std::max(volume.preceding_generation, copy.preceding_generation);
-    volume.owner_aliases = copy.owner_aliases;
   }
   if (!has_other_access(volume, origin, copy)) return;
   const bool is_unchanged = compute_access_digest(volume) == origin.access_digest;
-  // A fence that was lifted and repeated leaves the same digest, but a higher generation.
-  const bool has_later_generation =
-      Revision{std::to_underlying(volume.generation)} > origin.revision_base;
-  if (is_unchanged && !has_later_generation) volume.fenced_owners.clear();
+  // A fence that was lifted and repeated leaves the same digest, but a higher `last_claim`.
+  const bool has_later_claim =
+      Revision{std::to_underlying(volume.sessions.last_claim)} > origin.revision_base;
+  if (is_unchanged && !has_later_claim) volume.fenced_owners.clear();
   const bool has_later_name = is_unchanged || copy.name_revision > volume.name_revision;
   if (volume.name_revision < origin.revision_base && (has_later_name || copy.holds_name())) {
     if (has_later_name) volume.name = copy.name;
@@ -78,11 +77,6 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   }
   for (const std::string& owner : copy.fenced_owners) {
     if (std::ranges::count(volume.fenced_owners, owner) == 0) volume.fenced_owners.push_back(owner);
-  }
-  for (const OwnerAliases& entry : copy.owner_aliases) {
-    if (std::ranges::count(volume.owner_aliases, entry.owner, &OwnerAliases::owner) == 0) {
-      volume.owner_aliases.push_back(entry);
-    }
   }
   if (!volume.holds_name() || std::ranges::count(volume.fenced_owners, volume.owner) > 0) {
     volume.owner.clear();

@@ -148,11 +148,10 @@ class CompletionPlanner {
     // The stored owner's connections were authorized for the former name.
     if (planner_.merge_missed_changes(volume, found) &&
         (!volume.has_owner() || (volume.name != stored.name && volume.owner == stored.owner))) {
-      evict_owner(volume, state_.get_revision());
+      apply_ownership_event(volume, EvictEvent{}, state_.get_revision());
     } else if (volume.name != stored.name) {
       // The missed owner stays, but can have opened the volume by its former name.
-      volume.generation = Generation{std::to_underlying(state_.get_revision()) + 1};
-      volume.preceding_generation = Generation{std::to_underlying(state_.get_revision())};
+      apply_ownership_event(volume, RebuildEvent{}, state_.get_revision());
     }
     if (found.record) volume.size_bytes = std::max(volume.size_bytes, found.record->size_bytes);
     planner_.extend_to_data(volume, found);

@@ -2,7 +2,9 @@
 
 #include "map/fence_lineage.h"
 #include "map/purge_record.h"
+#include "map/ownership.h"
 #include "map/volume_layout.h"
+#include "map/ownership.h"
 #include "map/volume_lineage.h"
 #include "protocol/trash_messages.h"
 
@@ -146,7 +148,7 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
   }
   extend_to_data(volume, found);
   // The latest writer may be unknown to the disks, so all of them are fenced.
-  volume.generation = Generation{std::to_underlying(plan_.cluster.revision_base)};
+  apply_ownership_event(volume, RebuildEvent{}, Revision{std::to_underlying(plan_.cluster.revision_base) - 1});
   return volume;
 }
 

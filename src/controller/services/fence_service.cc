@@ -67,7 +67,7 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
         EVAC_TRY(check_connected(*peer));
         EVAC_TRY(check_reference(volume, request.reference));
         const bool has_same_writer =
-            std::to_underlying(volume.generation) <= std::to_underlying(request.revision);
+            std::to_underlying(volume.sessions.last_claim) <= std::to_underlying(request.revision);
         // An owner that has released the volume since could take it again.
         if (has_same_writer && !volume.is_shared && !volume.has_owner())
           volume.owner = request.owner;
@@ -79,7 +79,7 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
             "fenced", DiskId::none,
             fmt::format("{} fenced {} from volume '{}'", resolve_client_name(*peer),
                         volume.is_shared ? "all connections" : volume.owner, volume.name)));
-        evict_owner(volume, controller_.get_map().get_revision());
+        apply_ownership_event(volume, EvictEvent{}, controller_.get_map().get_revision());
         return {};
       }));
 

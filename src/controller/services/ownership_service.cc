@@ -3,28 +3,27 @@
 #include "base/log.h"
 #include "controller/map/volume_update.h"
 #include "controller/services/fence_wait.h"
-#include "map/host_caches.h"
-#include "map/owner_aliases.h"
-#include "map/volume_layout.h"
 #include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
 
-constexpr Duration kTickInterval = 500ms;
-constexpr Duration kReleaseCheckInterval = 50ms;
-/// Every client that reaches a new controller has sent it a report within this time.
-constexpr Duration kFirstReportTimeout = kSessionReportInterval + 250ms;
-constexpr Duration kGenerationPropagationTimeout = 2 * kRevisionDeliveryTimeout;
-/// The time in which a controller that hears from an owner withdraws a challenge.
-constexpr Duration kChallengeTimeout = 1s;
+constexpr Duration kServingTickInterval = 500ms;
+constexpr Duration kClaimPropagationTimeout = 2 * kRevisionDeliveryTimeout;
 
-/// Returns whether `request` supersedes an unconfirmed writer that can have written since the open.
-bool needs_confirmation(const AttachVolumeRequest& request, const VolumeRecord& volume) {
-  return request.confirmed_generation && *request.confirmed_generation < volume.generation &&
-         (!request.observed_owner.empty() || (volume.generation != request.observed_generation &&
-                                              volume.generation != request.generation));
+Result<void> validate_session_header(const SessionHeader& header, const VolumeRecord& volume) {
+  if (volume.is_shared) {
+    return make_error(ErrorCode::invalid_argument, "shared volume '{}' has no writer sessions",
+                      volume.name);
+  }
+  if (header.token.id != TokenId::none && header.activation_id != Uuid() &&
+      header.token.predecessors.size() <= kMaximumPredecessorCount) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::invalid_argument, "invalid session: token={} activation={} predecessor_count={}",
+      std::to_underlying(header.token.id), header.activation_id, header.token.predecessors.size());
 }
 
 /// Like RpcServer::add_method, and adds the revoked serials that the sender lacks to the response.
@@ -47,19 +46,15 @@ void add_method_with_revocations(
 
 OwnershipService::OwnershipService(ControllerState& controller, RpcServer& server,
                                    const ControllerOptions& options)
-    : controller_(controller), sessions_(options) {
+    : controller_(controller), timeouts_(options.session_timeouts), names_(options) {
   const CertificateRegistry* certificates = options.certificates.get();
   add_method_with_revocations(server, certificates, this, &OwnershipService::open_volume);
-  server.add_method(*this, &OwnershipService::attach_volume);
+  server.add_method(*this, &OwnershipService::activate_session);
+  server.add_method(*this, &OwnershipService::claim_volume);
+  server.add_method(*this, &OwnershipService::raise_barrier);
   server.add_method(*this, &OwnershipService::release_volume);
-  server.add_method(*this, &OwnershipService::mark_settled);
-  server.add_method(*this, &OwnershipService::update_host_cache);
   add_method_with_revocations(server, certificates, this, &OwnershipService::report_sessions);
   controller.cache.add_listener([this](const MapState::Changes& changes) {
-    if (!start_time_) {
-      start_time_ = get_now();
-      last_volume_at_start_ = controller_.get_map().get_last_volume_id();
-    }
     for (const VolumeId id : changes.volumes) observe_volume(id);
   });
 }
@@ -68,14 +63,21 @@ Task<void> OwnershipService::count_serving_time() {
   const Fleet& fleet = controller_.fleet;
   while (true) {
     const TimePoint start_time = get_now();
-    co_await sleep_for(kTickInterval);
+    co_await sleep_for(kServingTickInterval);
     const bool is_serving =
         controller_.get_map().get_cluster() && controller_.cache.is_fresh() &&
         controller_.check_reconciled() &&
         std::ranges::any_of(fleet.get_disks(), std::bind_front(&Fleet::is_responsive, &fleet));
+    if (!is_serving) continue;
+    const TimePoint now = get_now();
     // A pause of this process hardly counts.
-    const Duration elapsed = std::min(get_now() - start_time, 2 * kTickInterval);
-    if (is_serving) sessions_.advance_time(controller_.get_map(), elapsed);
+    sessions_.advance_time(controller_.get_map(),
+                           std::min(now - start_time, 2 * kServingTickInterval));
+    // That has renewed the reports of polled clients.
+    for (const VolumeId id : auto(challenged_volumes_)) {
+      const VolumeRecord* volume = controller_.get_map().find_volume(id);
+      if (volume != nullptr) challenger_.answer_challenge(*volume, now);
+    }
   }
 }
 
@@ -83,245 +85,155 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
     const OpenVolumeRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(check_volume_access(peer->identity, request.name));
   const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  const auto find_volume = [&](const MapState& state) -> Result<VolumeRecord> {
-    EVAC_TRY(controller_.check_reconciled());
-    EVAC_TRY(controller_.recovery.check_confirmed());
-    const VolumeRecord* volume = state.find_volume(request.name);
-    if (volume == nullptr || volume->state != VolumeState::ready) {
-      return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
-    }
-    if (volume->is_layout_unknown) {
-      return make_error(ErrorCode::not_found,
-                        "no disk records the stripes of volume '{}'; start the missing servers and "
-                        "run `evac map reconcile`",
-                        request.name);
-    }
-    return *volume;
-  };
-  const bool is_reader = request.is_read_only || is_read_only(peer->identity);
-  const auto needs_generation = [&](const VolumeRecord& volume) {
-    return !volume.is_shared && !is_reader;
-  };
-  const Revision revision = EVAC_CO_TRY(co_await controller_.cache.update(
-      [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        VolumeRecord volume = EVAC_TRY(find_volume(state));
-        if (!needs_generation(volume)) return {};
-        transaction.changes.push_back(encode_record(kSequenceKey, get_random().draw_uuid()));
-        const std::string previous_encoding = encode_value(volume);
-        if (request.cache_id != HostCacheId::none) {
-          record_host_open(volume, request.cache_id, request.open_id,
-                           request.held_generation == volume.generation);
-        }
-        if (encode_value(volume) != previous_encoding)
-          add_volume_change(transaction, state, volume);
-        return {};
-      }));
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(controller_.check_reconciled());
+  EVAC_CO_TRY(controller_.recovery.check_confirmed());
   const MapState& state = controller_.get_map();
-  const VolumeRecord volume = EVAC_CO_TRY(find_volume(state));
+  const VolumeRecord* volume = state.find_volume(request.name);
+  if (volume == nullptr || volume->state != VolumeState::ready) {
+    co_return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
+  }
+  if (volume->is_layout_unknown) {
+    co_return make_error(ErrorCode::not_found,
+                         "no disk records the stripes of volume '{}'; start the missing servers "
+                         "and run `evac map reconcile`",
+                         request.name);
+  }
   co_return OpenVolumeRequest::Response{
-      *state.get_cluster(),
-      volume,
-      needs_generation(volume) ? Generation{std::to_underlying(revision)} : Generation::none,
-      state.get_revision(),
-      is_reader,
-      sessions_.resolve_owner_name(volume, *peer, request.client, {})};
+      *state.get_cluster(), *volume, state.get_revision(),
+      request.is_read_only || is_read_only(peer->identity),
+      names_.resolve_owner_name(*volume, *peer, request.client, {})};
 }
 
-Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
-    const AttachVolumeRequest& request, const RpcServer::Peer& peer) {
-  EVAC_CO_TRY(controller_.recovery.check_confirmed());
-  Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  std::string client;
-  const OwnershipClaim claim{request.generation, request.observed_generation,
-                             request.observed_owner, request.was_fenced};
-  VolumeRecord previous;
-  bool needs_fence = false;
-  AttachVolumeRequest::Response response;
-  const auto grant_claim = [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
-    EVAC_TRY(check_volume_access(peer->identity, volume.name));
-    const MapState& state = controller_.get_map();
-    if (volume.is_shared || claim.generation == Generation::none ||
-        std::to_underlying(claim.generation) > std::to_underlying(state.get_revision())) {
-      return make_error(ErrorCode::invalid_argument,
-                        "generation={} was not allocated for volume '{}'", claim.generation,
-                        volume.name);
-    }
-    previous = volume;
-    client = sessions_.resolve_owner_name(volume, *peer, request.client, request.hosts);
-    response = {.is_held = request.held_generation != Generation::none};
-    if (response.is_held) {
-      if (request.held_generation == volume.generation) return {};
-      return make_error(ErrorCode::fenced, "generation={} is below {}", request.held_generation,
-                        volume.generation);
-    }
-    EVAC_TRY(take_ownership(volume, client, claim));
-    if (needs_confirmation(request, previous)) {
-      volume = previous;
-      response.unconfirmed_generation = volume.generation;
-      return {};
-    }
-    record_owner_aliases(volume, sessions_.list_aliases(*peer, request.client, request.hosts));
-    if (request.cache_id != HostCacheId::none) {
-      advance_host_cache(volume, request.cache_id);
-    }
-    if (!previous.has_owner() && previous.former_owner != client) {
+Task<Result<SessionResponse>> OwnershipService::commit_event(const SessionHeader& header,
+                                                             const RpcPeer& peer,
+                                                             EventBuilder make_event) {
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  SessionResponse response;
+  const auto apply_event = [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
+    EVAC_TRY(controller_.recovery.check_confirmed());
+    EVAC_TRY(check_volume_access(peer.identity, volume.name));
+    EVAC_TRY(validate_session_header(header, volume));
+    const std::string client = names_.resolve_owner_name(volume, peer, header.client, header.hosts);
+    const bool was_latest_owner = volume.owner == client || volume.sessions.last_owner == client;
+    response.decision = apply_ownership_event(
+        volume, make_event(volume, {header.token, header.activation_id, client}),
+        controller_.get_map().get_revision());
+    if (volume.owner == client && !was_latest_owner) {
       transaction.changes.push_back(encode_event(
           "owned", DiskId::none, fmt::format("{} took volume '{}'", client, volume.name)));
     }
-    needs_fence = volume.has_unconfirmed_fence;
-    response.owner = client;
-    response.is_settled = volume.is_settled();
-    response.unfinished_generation = volume.unfinished_generation;
-    response.earlier_unfinished_generation = volume.earlier_unfinished_generation;
+    response.volume = volume;
     return {};
   };
-  const Result<Revision> revision =
-      co_await update_volume(controller_.cache, request.volume, grant_claim);
-  permit.reset();
-  if (!revision) {
-    if (revision.error().code == ErrorCode::fenced && previous.has_owner() &&
-        previous.owner != client && std::ranges::count(previous.fenced_owners, client) == 0 &&
-        is_owner_silent(previous.id) && co_await displace_owner(previous, client)) {
-      co_return make_error(ErrorCode::fenced,
-                           "write refused: volume '{}' was owned by {}, which is unreachable and "
-                           "has now been fenced; reconnect to write",
-                           previous.name, previous.owner);
-    }
-    co_return std::unexpected(revision.error());
-  }
-
-  if (response.unconfirmed_generation != Generation::none) co_return response;
-
-  // The previous writer's next write is then refused, instead of having an unknown outcome.
-  const TimePoint deadline = get_now() + kGenerationPropagationTimeout;
-  const Fleet& fleet = controller_.fleet;
-  // Replicas take the generation of a restricted client only from the map.
-  const bool needs_propagation = needs_fence || is_restricted(peer->identity);
-  for (size_t index = 0; needs_propagation && index < fleet.get_disks().size(); ++index) {
-    const FleetDisk& disk = fleet.get_disks()[index];
-    if (disk.session->revision >= *revision) continue;
-    co_await fleet.wait_for_view(disk.record.id, *revision, deadline);
-    if (get_now() >= deadline) break;
-  }
-  if (!needs_fence) co_return response;
-  if (const Result<void> fence = co_await confirm_fence(controller_, request.volume, *revision);
-      !fence) {
-    log_message(LogLevel::warning, "the first write of client={} to volume '{}' waits: {}", client,
-                previous.name, fence.error().message);
-    co_return std::unexpected(fence.error());
-  }
-  fence_updates_.spawn(record_confirmed_fence(request.volume, claim.generation));
+  response.revision =
+      EVAC_CO_TRY(co_await update_volume(controller_.cache, header.volume, apply_event));
   co_return response;
 }
 
-Task<void> OwnershipService::record_confirmed_fence(VolumeId id, Generation generation) {
-  // After a failure, the next writer confirms the fence again.
-  std::ignore = co_await update_volume(controller_.cache, id,
-                                       [&](VolumeRecord& volume, Transaction&) -> Result<void> {
-                                         if (volume.generation == generation)
-                                           volume.has_unconfirmed_fence = false;
-                                         return {};
-                                       });
+Task<Result<SessionResponse>> OwnershipService::activate_session(
+    const ActivateSessionRequest& request, const RpcServer::Peer& peer) {
+  Revision expired_challenge = Revision::none;
+  if (EVAC_CO_TRY(co_await needs_challenge(request, *peer))) {
+    expired_challenge = EVAC_CO_TRY(co_await challenger_.run_challenge(request.header.volume));
+  }
+  co_return co_await commit_event(
+      request.header, *peer,
+      [&](const VolumeRecord& volume, SessionIdentity session) -> OwnershipEvent {
+        const bool has_expired =
+            expired_challenge != Revision::none && volume.sessions.challenge == expired_challenge;
+        const bool is_disconnected =
+            volume.sessions.writer &&
+            sessions_.get_writer_presence(volume) == WriterPresence::disconnected;
+        return ActivateEvent{std::move(session), request.observed_generation, request.is_new_token,
+                             has_expired || is_disconnected};
+      });
 }
 
-Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,
+Task<Result<bool>> OwnershipService::needs_challenge(const ActivateSessionRequest& request,
+                                                     const RpcPeer& peer) {
+  const SessionHeader& header = request.header;
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  const VolumeRecord volume = EVAC_CO_TRY(find_ready_volume(controller_.get_map(), header.volume));
+  EVAC_CO_TRY(check_volume_access(peer.identity, volume.name));
+  const SessionIdentity session{
+      header.token, header.activation_id,
+      names_.resolve_owner_name(volume, peer, header.client, header.hosts)};
+  // Another host cannot claim the volume, so its open waits for nothing.
+  co_return session.client == volume.owner && has_other_writer(volume, session) &&
+      (request.is_new_token || is_eligible(volume, header.token)) &&
+      sessions_.get_writer_presence(volume) == WriterPresence::unknown;
+}
+
+Task<Result<SessionResponse>> OwnershipService::claim_volume(const ClaimVolumeRequest& request,
                                                              const RpcServer::Peer& peer) {
-  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  VolumeRecord pending;
-  std::set<Uuid> instances;
-  EVAC_CO_TRY(co_await update_volume(
-      controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
-        EVAC_TRY(check_volume_access(peer->identity, volume.name));
-        instances.clear();
-        const bool is_owner = close_writer(volume, request.generation, request.has_failed_write,
-                                           request.has_unanswered_write) ||
-                              volume.owner == sessions_.resolve_owner_name(
-                                                  volume, *peer, request.client, request.hosts);
-        for (const Generation claim : request.unanswered_claims) {
-          withdraw_claim(volume, claim);
-        }
-        if (is_owner && request.is_completed &&
-            request.generation == volume.unfinished_generation) {
-          sessions_.record_completed_writer(volume.id, request.generation);
-        }
-        if (!is_owner || !is_release_pending(volume)) return {};
-        pending = volume;
-        instances = sessions_.find_owner_instances(volume, request);
-        if (!instances.empty()) return {};
-        EVAC_TRY(check_reports_complete(volume.id));
-        release_ownership(volume, volume.generation);
-        return {};
+  std::string client;
+  SessionResponse response = EVAC_CO_TRY(co_await commit_event(
+      request.header, *peer, [&](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
+        client = session.client;
+        return ClaimEvent{std::move(session), request.writer, request.is_standby};
       }));
-  if (!instances.empty()) {
-    release_checks_.spawn(recheck_release(std::move(pending), request, std::move(instances)));
+  const VolumeRecord& volume = response.volume;
+  if (response.decision.outcome == SessionOutcome::granted) {
+    EVAC_CO_TRY(co_await propagate_claim(volume, response.revision, *peer));
+  } else if (volume.has_owner() && volume.owner != client && !is_fenced_client(volume, client) &&
+             has_owner_timed_out(volume.id) && co_await displace_owner(volume, client)) {
+    response.decision.refusal = fmt::format(
+        "write refused: volume '{}' was owned by {}, which is unreachable and has now been fenced; "
+        "reconnect to write",
+        volume.name, volume.owner);
   }
-  co_return EmptyResponse{};
+  co_return response;
 }
 
-Task<void> OwnershipService::recheck_release(VolumeRecord pending, ReleaseVolumeRequest request,
-                                             std::set<Uuid> instances) {
-  const Duration end_time = sessions_.get_time() + kReportLifetime;
-  const auto is_interrupted = [&](Uuid instance) {
-    return sessions_.is_owner_interrupted(pending, instance);
-  };
-  while (!instances.empty()) {
-    if (sessions_.get_time() > end_time) co_return;
-    co_await sleep_for(kReleaseCheckInterval);
-    if (std::ranges::any_of(instances, is_interrupted)) co_return;
-    instances = sessions_.find_owner_instances(pending, request);
+Task<Result<void>> OwnershipService::propagate_claim(const VolumeRecord& volume, Revision revision,
+                                                     const RpcPeer& peer) {
+  // The previous writer's next write is then refused, instead of having an unknown outcome.
+  // Replicas take the claim of a restricted client only from the map.
+  const bool needs_propagation = volume.has_unconfirmed_fence || is_restricted(peer.identity);
+  const TimePoint deadline = get_now() + kClaimPropagationTimeout;
+  const Fleet& fleet = controller_.fleet;
+  for (size_t index = 0; needs_propagation && index < fleet.get_disks().size(); ++index) {
+    const FleetDisk& disk = fleet.get_disks()[index];
+    if (disk.session->revision >= revision) continue;
+    co_await fleet.wait_for_view(disk.record.id, revision, deadline);
+    if (get_now() >= deadline) break;
   }
-  const auto complete_release = [&](VolumeRecord& volume, Transaction&) -> Result<void> {
-    EVAC_TRY(check_reports_complete(volume.id));
-    if (sessions_.find_owner_instances(pending, request).empty()) {
-      release_ownership(volume, pending.generation);
-    }
-    return {};
-  };
-  while (true) {
-    const auto revision = co_await update_volume(controller_.cache, pending.id, complete_release);
-    if (revision || !is_transient(revision.error().code)) break;
-    co_await sleep_for(kTickInterval);
+  if (!volume.has_unconfirmed_fence) co_return {};
+  const Result<void> fence = co_await confirm_fence(controller_, volume.id, revision);
+  if (fence) {
+    fence_updates_.spawn(record_confirmed_fence(volume.id, volume.sessions.last_writer_activation));
+  } else {
+    log_message(LogLevel::warning, "the first write of client={} to volume '{}' waits: {}",
+                volume.owner, volume.name, fence.error().message);
   }
+  co_return fence;
 }
 
-Task<Result<EmptyResponse>> OwnershipService::update_host_cache(
-    const UpdateHostCacheRequest& request, const RpcServer::Peer& peer) {
-  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  const bool has_written = request.writer_generation != Generation::none;
-  EVAC_CO_TRY(co_await update_volume(
-      controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
-        EVAC_TRY(check_volume_access(peer->identity, volume.name));
-        if (request.is_closed) {
-          remove_host_cache(volume, request.cache_id,
-                            has_written ? std::nullopt : std::optional(request.open_id));
-        } else if (request.uncompared_generation != Generation::none) {
-          add_host_cache(volume,
-                         {request.cache_id, request.uncompared_generation, request.open_id});
-        } else {
-          confirm_host_cache(volume, request.cache_id,
-                             std::min(request.writer_generation, volume.generation));
-          clear_provisional_open(volume, request.open_id);
-        }
+Task<void> OwnershipService::record_confirmed_fence(VolumeId id, Uuid activation_id) {
+  // After a failure, the next writer confirms the fence again.
+  std::ignore = co_await update_volume(
+      controller_.cache, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+        if (has_activation(volume, activation_id)) volume.has_unconfirmed_fence = false;
         return {};
-      }));
-  co_return EmptyResponse{};
+      });
 }
 
-Task<Result<EmptyResponse>> OwnershipService::mark_settled(const MarkSettledRequest& request,
-                                                           const RpcServer::Peer& peer) {
-  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  EVAC_CO_TRY(co_await update_volume(
-      controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
-        EVAC_TRY(check_volume_access(peer->identity, volume.name));
-        const ClusterRecord& cluster = *controller_.get_map().get_cluster();
-        if (volume.generation == request.generation &&
-            VolumeLayout(cluster, volume).count_extents(volume.size_bytes) <=
-                request.extent_count) {
-          volume.settled_generation = request.generation;
-        }
-        return {};
-      }));
-  co_return EmptyResponse{};
+Task<Result<SessionResponse>> OwnershipService::raise_barrier(const RaiseBarrierRequest& request,
+                                                              const RpcServer::Peer& peer) {
+  return commit_event(request.header, *peer,
+                      [&request](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
+                        return BarrierEvent{std::move(session), request.generation};
+                      });
+}
+
+Task<Result<SessionResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,
+                                                               const RpcServer::Peer& peer) {
+  return commit_event(request.header, *peer,
+                      [&request](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
+                        return ReleaseEvent{std::move(session), request.has_unknown_write};
+                      });
 }
 
 Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
@@ -329,56 +241,40 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   EVAC_CO_TRY(co_await controller_.cache.wait_for_revision(Revision::none));
   EVAC_CO_TRY(controller_.check_reconciled());
   const MapState& state = controller_.get_map();
+  const TimePoint report_time = get_now();
   sessions_.record_report(state, peer, request);
-  ReportSessionsRequest::Response response{
-      {}, state.get_revision(), sessions_.resolve_sender_host(*peer)};
-  response.controller_name = sessions_.get_controller_name();
+  ReportSessionsRequest::Response response{.revision = state.get_revision(),
+                                           .sender_host = names_.resolve_sender_host(*peer),
+                                           .controller_name = names_.get_controller_name()};
+  response.wall_time = get_wall_time();
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
-    response.statuses.push_back(
-        volume != nullptr && volume->state == VolumeState::ready &&
-                check_volume_access(peer->identity, volume->name)
-            ? SessionStatus{false, volume->generation, volume->settled_generation, volume->owner,
-                            volume->name, volume->size_bytes, volume->former_owner,
-                            volume->preceding_generation,
-                            sessions_.get_completed_generation(volume->id), volume->fenced_owners,
-                            volume->unfinished_generation, volume->host_caches,
-                            volume->host_cache_history}
-            : SessionStatus{.is_deleted = true});
+    std::optional<VolumeRecord>& record = response.volumes.emplace_back();
+    if (volume != nullptr && volume->state == VolumeState::ready &&
+        check_volume_access(peer->identity, volume->name)) {
+      record = *volume;
+      challenger_.answer_challenge(*volume, report_time);
+    }
   }
   co_return response;
 }
 
-Result<void> OwnershipService::check_reports_complete(VolumeId id) const {
-  if (id > last_volume_at_start_ || get_now() > *start_time_ + kFirstReportTimeout) return {};
-  return make_error(ErrorCode::retry, "the controller has not heard from all clients yet");
+bool OwnershipService::has_owner_timed_out(VolumeId id) const {
+  return sessions_.get_owner_absence(id) > timeouts_.owner_timeout;
 }
 
-bool OwnershipService::is_owner_silent(VolumeId id) const {
-  // The owner can have been reachable until its next report was due.
-  return sessions_.get_owner_silence(id) > kOwnerTimeout + kSessionReportInterval;
-}
-
-Task<Result<void>> OwnershipService::displace_owner(VolumeRecord observed, std::string client) {
-  const auto check_unchanged = [&](const VolumeRecord& volume) -> Result<void> {
-    if (volume.generation == observed.generation && volume.owner == observed.owner &&
-        is_owner_silent(volume.id)) {
-      return {};
-    }
-    return make_error(ErrorCode::conflict, "the owner of volume={} is not silent", volume.id);
-  };
-  EVAC_CO_TRY(co_await update_volume(controller_.cache, observed.id,
-                                     [&](VolumeRecord& volume, Transaction&) {
-                                       ++volume.challenge_count;
-                                       return check_unchanged(volume);
-                                     }));
-  co_await sleep_for(kChallengeTimeout);
+Task<Result<void>> OwnershipService::displace_owner(const VolumeRecord& observed,
+                                                    const std::string& client) {
+  const Revision challenge = EVAC_CO_TRY(co_await challenger_.run_challenge(observed.id));
   EVAC_CO_TRY(co_await update_volume(
       controller_.cache, observed.id,
       [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
-        if (std::ranges::count(volume.fenced_owners, observed.owner) > 0) return {};
-        EVAC_TRY(check_unchanged(volume));
-        evict_owner(volume, controller_.get_map().get_revision());
+        if (is_fenced_client(volume, observed.owner)) return {};
+        if (challenge == Revision::none || volume.sessions.challenge != challenge ||
+            volume.owner != observed.owner || !has_owner_timed_out(volume.id)) {
+          return make_error(ErrorCode::conflict, "the owner of volume={} is reachable", volume.id);
+        }
+        apply_ownership_event(volume, EvictEvent{}, controller_.get_map().get_revision());
         transaction.changes.push_back(
             encode_event("fenced", DiskId::none,
                          fmt::format("{} displaced the unreachable owner {} from volume '{}'",
@@ -390,20 +286,10 @@ Task<Result<void>> OwnershipService::displace_owner(VolumeRecord observed, std::
 
 void OwnershipService::observe_volume(VolumeId id) {
   const VolumeRecord* volume = controller_.get_map().find_volume(id);
+  challenged_volumes_.erase(id);
   if (volume == nullptr || !volume->has_owner()) return sessions_.forget_volume(id);
   sessions_.observe_owner(*volume);
-  if (volume->challenge_count > 0 && sessions_.has_owner_report(id)) {
-    withdrawals_.spawn(withdraw_challenge(id));
-  }
-}
-
-Task<void> OwnershipService::withdraw_challenge(VolumeId id) {
-  // After a failure the owner is displaced, which is safe.
-  std::ignore = co_await update_volume(controller_.cache, id,
-                                       [](VolumeRecord& volume, Transaction&) -> Result<void> {
-                                         volume.challenge_count = 0;
-                                         return {};
-                                       });
+  if (volume->sessions.challenge != Revision::none) challenged_volumes_.insert(id);
 }
 
 }  // namespace evac

@@ -1,15 +1,12 @@
 #pragma once
 
-#include "controller/controller_state.h"
-#include "controller/services/session_table.h"
+#include "controller/services/owner_challenger.h"
 #include "net/tls/certificate_registry.h"
 
 namespace evac {
 
-/// An owner from which no controller has heard for this long can be displaced.
-inline constexpr Duration kOwnerTimeout = 60s;
-
-/// Serves the clients that open, own and release volumes; see "Ownership" in docs/protocol.md.
+/// Serves the requests of writer sessions: it commits the transitions of map/ownership.h, and
+/// decides when a writer or an owner counts as unreachable. See docs/takeover.md.
 class OwnershipService {
  public:
   OwnershipService(ControllerState& controller, RpcServer& server,
@@ -20,47 +17,45 @@ class OwnershipService {
   const SessionTable& get_sessions() const { return sessions_; }
 
  private:
+  using EventBuilder = std::function<OwnershipEvent(const VolumeRecord&, SessionIdentity)>;
+
   Task<Result<OpenVolumeRequest::Response>> open_volume(const OpenVolumeRequest& request,
                                                         const RpcServer::Peer& peer);
-  Task<Result<AttachVolumeRequest::Response>> attach_volume(const AttachVolumeRequest& request,
-                                                            const RpcServer::Peer& peer);
-  Task<Result<EmptyResponse>> release_volume(const ReleaseVolumeRequest& request,
+  Task<Result<SessionResponse>> activate_session(const ActivateSessionRequest& request,
+                                                 const RpcServer::Peer& peer);
+  Task<Result<SessionResponse>> claim_volume(const ClaimVolumeRequest& request,
                                              const RpcServer::Peer& peer);
-  Task<Result<EmptyResponse>> update_host_cache(const UpdateHostCacheRequest& request,
-                                                const RpcServer::Peer& peer);
-  Task<Result<EmptyResponse>> mark_settled(const MarkSettledRequest& request,
-                                           const RpcServer::Peer& peer);
+  Task<Result<SessionResponse>> raise_barrier(const RaiseBarrierRequest& request,
+                                              const RpcServer::Peer& peer);
+  Task<Result<SessionResponse>> release_volume(const ReleaseVolumeRequest& request,
+                                               const RpcServer::Peer& peer);
   Task<Result<ReportSessionsRequest::Response>> report_sessions(
       const ReportSessionsRequest& request, const RpcServer::Peer& peer);
 
-  /// No writer below `generation` can get an acknowledgement any more.
-  Task<void> record_confirmed_fence(VolumeId id, Generation generation);
-
-  /// The reports that deferred a release can be outdated. Completes the release if they are
-  /// withdrawn or expire within their lifetime, unless one of the connections is interrupted.
-  Task<void> recheck_release(VolumeRecord pending, ReleaseVolumeRequest request,
-                             std::set<Uuid> instances);
-
-  /// Returns a retry hint while a connection that is older than this controller may not have been
-  /// reported to it. The client then asks another controller.
-  Result<void> check_reports_complete(VolumeId id) const;
-
-  bool is_owner_silent(VolumeId id) const;
-  /// Evicts the owner of `observed`, unless another controller has heard from it.
-  Task<Result<void>> displace_owner(VolumeRecord observed, std::string client);
+  /// Applies the event that `make_event` returns for the current record, and commits the result.
+  Task<Result<SessionResponse>> commit_event(const SessionHeader& header, const RpcPeer& peer,
+                                             EventBuilder make_event);
+  /// True if the result of `request` depends on whether the volume's writer is reachable.
+  Task<Result<bool>> needs_challenge(const ActivateSessionRequest& request, const RpcPeer& peer);
+  /// Waits until the replicas accept the writes of the claim at `revision`, and those of no former
+  /// writer.
+  Task<Result<void>> propagate_claim(const VolumeRecord& volume, Revision revision,
+                                     const RpcPeer& peer);
+  Task<void> record_confirmed_fence(VolumeId id, Uuid activation_id);
+  bool has_owner_timed_out(VolumeId id) const;
+  /// Evicts the owner of `observed`, unless any controller receives its report.
+  Task<Result<void>> displace_owner(const VolumeRecord& observed, const std::string& client);
   void observe_volume(VolumeId id);
-  Task<void> withdraw_challenge(VolumeId id);
 
   ControllerState& controller_;
-  SessionTable sessions_;
-  /// When this controller first had the map, and the last volume at that time.
-  std::optional<TimePoint> start_time_;
-  VolumeId last_volume_at_start_ = VolumeId::none;
+  SessionTimeouts timeouts_;
+  ClientNames names_;
+  SessionTable sessions_{names_};
+  OwnerChallenger challenger_{controller_, sessions_, timeouts_.challenge_timeout};
+  std::set<VolumeId> challenged_volumes_;
   /// The requests that commit to etcd. The timeout is below the delay after which a client also
   /// asks another controller.
   AdmissionQueue volume_requests_{16, 80ms};
-  TaskScope withdrawals_;
-  TaskScope release_checks_;
   TaskScope fence_updates_;
 };
 

@@ -1,61 +1,46 @@
 #pragma once
 
 #include <map>
-#include <set>
 
-#include "controller/controller.h"
+#include "controller/services/client_names.h"
 #include "map/map_state.h"
-#include "net/rpc/rpc_server.h"
-#include "protocol/ownership_messages.h"
 
 namespace evac {
 
-/// Returns the name under which `client`, for which `peer` acts, owns volumes.
-std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& client = {});
+/// What the reports to one controller show about a volume's writer.
+enum class WriterPresence : uint8_t {
+  /// Only a later report can show that the writer's process still runs.
+  unknown,
+  /// Its process is polled, and has an open connection to the controller.
+  connected,
+  /// Its process has reported that the session has no connection.
+  disconnected,
+};
 
 /// What one controller has heard from the clients of each volume. Its clock is the time for which
 /// the controller has seen the cluster serve.
 class SessionTable {
  public:
-  explicit SessionTable(const ControllerOptions& options);
-
-  /// The address of `peer`. A loopback address identifies no host, so this controller's name
-  /// replaces it, unless the controller listens only on loopback.
-  std::string resolve_sender_host(const RpcPeer& peer) const;
-  const std::string& get_controller_name() const { return controller_name_; }
-  /// The names of `client` at this controller, which is the first, and at the others.
-  std::vector<ClientAlias> list_aliases(const RpcPeer& peer, const ClientIdentity& client,
-                                        const SenderHosts& hosts) const;
-  /// Like resolve_client_name, but prefers the name under which `volume` records the client as
-  /// fenced, or else as its owner or former owner, or else the name that most controllers see.
-  std::string resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
-                                 const ClientIdentity& client, const SenderHosts& hosts) const;
+  explicit SessionTable(const ClientNames& names) : names_(names) {}
 
   /// Advances the clock, and forgets the reports that are outdated.
   void advance_time(const MapState& state, Duration elapsed);
   void record_report(const MapState& state, const RpcServer::Peer& peer,
                      const ReportSessionsRequest& request);
-  /// Restarts the silence of an owner that has just attached, or whose challenge was withdrawn.
+  /// Restarts the timeout of an owner that has just claimed, or whose challenge was withdrawn.
   void observe_owner(const VolumeRecord& volume);
   void forget_volume(VolumeId volume) { owners_.erase(volume); }
 
-  Duration get_time() const { return time_; }
-  Duration get_owner_silence(VolumeId volume) const;
-  void record_completed_writer(VolumeId volume, Generation generation);
-  /// See SessionStatus::completed_generation.
-  Generation get_completed_generation(VolumeId volume) const;
-  /// True if this controller has a current report of the owner.
-  bool has_owner_report(VolumeId volume) const;
-  /// True if a connected client can have a writer of `volume` whose generation is outdated.
+  /// Precondition: `volume` has a writer.
+  WriterPresence get_writer_presence(const VolumeRecord& volume) const;
+  /// The time since the owner last had a writable connection.
+  Duration get_owner_absence(VolumeId volume) const;
+  /// True if a report since `time` has listed a connection of the writer or, if the volume has
+  /// none, a writable one of the owner.
+  bool has_owner_report_since(VolumeId volume, TimePoint time) const;
+  /// True if a connected client can send writes to `volume` under an outdated generation.
   bool has_fenced_writer(const VolumeRecord& volume) const;
   std::vector<ConnectionInfo> list_connections(VolumeId volume) const;
-  /// Returns the instances that report a writable connection of the owner of `volume`, whose
-  /// release is pending. Ignores the connections of the closed writer, and those that `closed`
-  /// covers.
-  std::set<Uuid> find_owner_instances(const VolumeRecord& volume,
-                                      const ReleaseVolumeRequest& closed) const;
-  /// True if the owner's last connection through `instance` has ended without a clean close.
-  bool is_owner_interrupted(const VolumeRecord& volume, Uuid instance) const;
 
  private:
   struct Report {
@@ -63,23 +48,23 @@ class SessionTable {
     /// Expires when the sender disconnects.
     RpcServer::Peer::weak_type peer;
     bool is_polled = false;
+    uint64_t sequence_number = 0;
     std::vector<std::pair<SessionReport, ConnectionInfo>> sessions;
   };
 
   struct Owner {
-    Generation generation = Generation::none;
+    Uuid activation_id;
     bool is_challenged = false;
-    Duration silence_start{};
-    std::optional<Duration> report_time;
-    Generation completed_generation = Generation::none;
+    Generation generation = Generation::none;
+    Duration absence_start{};
+    std::optional<TimePoint> report_time;
   };
 
-  /// Makes `report` current, and ends the silence of the owners that it lists.
-  void renew_report(const MapState& state, Report& report);
+  static bool is_renewed_by_connection(const Report& report);
+  /// Makes `report` current, and ends the absence of the owners that it lists.
+  void renew_report(const MapState& state, Uuid instance, Report& report);
 
-  std::string controller_name_;
-  /// Empty if the controller listens only on loopback.
-  std::string local_host_;
+  const ClientNames& names_;
   Duration time_{};
   std::map<Uuid, Report> reports_;
   std::map<VolumeId, Owner> owners_;

@@ -129,7 +129,7 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         EVAC_TRY(check_reference(volume, request.reference));
         volume.name_revision = state.get_revision();
         if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
-        evict_owner(volume, state.get_revision());
+        apply_ownership_event(volume, EvictEvent{}, state.get_revision());
         add_name_release(transaction, state, volume);
         volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
         volume.trash_time_left = kTrashRetention;
@@ -218,7 +218,7 @@ Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeReques
         add_name_release(transaction, state, volume);
         EVAC_TRY(assign_name(transaction, controller_, volume, request.new_name));
         // The open connections were authorized for the former name.
-        evict_owner(volume, state.get_revision());
+        apply_ownership_event(volume, EvictEvent{}, state.get_revision());
         add_volume_change(transaction, state, volume);
         transaction.changes.push_back(
             encode_event("renamed", DiskId::none,

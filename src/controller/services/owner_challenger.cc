@@ -1,0 +1,55 @@
+#include "controller/services/owner_challenger.h"
+
+#include "controller/map/volume_update.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kChallengePollInterval = 20ms;
+
+}  // namespace
+
+Task<Result<Revision>> OwnerChallenger::run_challenge(VolumeId id) {
+  Revision challenge = Revision::none;
+  EVAC_CO_TRY(co_await update_volume(
+      controller_.cache, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+        if (volume.has_owner() && volume.sessions.challenge == Revision::none) {
+          volume.sessions.challenge = controller_.get_map().get_revision();
+        }
+        challenge = volume.sessions.challenge;
+        return {};
+      }));
+  const TimePoint start_time = get_now();
+  while (challenge != Revision::none) {
+    const VolumeRecord* volume = controller_.get_map().find_volume(id);
+    if (volume == nullptr || volume->sessions.challenge != challenge ||
+        sessions_.has_owner_report_since(id, start_time) ||
+        (volume->sessions.writer &&
+         sessions_.get_writer_presence(*volume) == WriterPresence::disconnected)) {
+      break;
+    }
+    if (get_now() >= start_time + timeout_) co_return challenge;
+    co_await sleep_for(kChallengePollInterval);
+  }
+  co_return Revision::none;
+}
+
+void OwnerChallenger::answer_challenge(const VolumeRecord& volume, TimePoint time) {
+  if (volume.sessions.challenge != Revision::none &&
+      sessions_.has_owner_report_since(volume.id, time) &&
+      withdrawing_volumes_.insert(volume.id).second) {
+    withdrawals_.spawn(withdraw_challenge(volume.id, volume.sessions.challenge));
+  }
+}
+
+Task<void> OwnerChallenger::withdraw_challenge(VolumeId id, Revision challenge) {
+  // After a failure the challenge can expire, which is safe.
+  std::ignore = co_await update_volume(
+      controller_.cache, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+        if (volume.sessions.challenge == challenge) volume.sessions.challenge = Revision::none;
+        return {};
+      });
+  withdrawing_volumes_.erase(id);
+}
+
+}  // namespace evac
