@@ -109,11 +109,12 @@ Task<Result<void>> start_client(Client& client, const Options& options, size_t i
       co_return std::unexpected(response.error());
     }
   }
-  if (index % 10 != 0) co_return {};
-  const auto attached =
-      co_await client.controllers.call(AttachVolumeRequest{opened.volume.id, opened.generation});
-  if (attached || attached.error().code == ErrorCode::fenced) co_return {};
-  co_return std::unexpected(attached.error());
+  const SessionHeader header{opened.volume.id, make_session_token(opened.volume),
+                             get_random().draw_uuid()};
+  EVAC_CO_TRY(co_await client.controllers.call(
+      ActivateSessionRequest{header, opened.volume.generation, true}));
+  if (index % 10 == 0) EVAC_CO_TRY(co_await client.controllers.call(ClaimVolumeRequest{header}));
+  co_return {};
 }
 
 Task<void> time_replacement(Client& client, ExtentId extent, Recording& recording) {

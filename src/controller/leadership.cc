@@ -6,6 +6,7 @@
 #include "controller/map/leader_activity.h"
 #include "controller/moves/move_scheduler.h"
 #include "controller/services/trash_service.h"
+#include "controller/services/volume_sweeper.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
@@ -57,6 +58,7 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
   duties.spawn(supervise_risk(controller));
   duties.spawn(volumes.collect_garbage());
   duties.spawn(empty_trash(controller.cache));
+  duties.spawn(sweep_unsettled_volumes(controller));
   for (TimePoint renewal_time = get_now();
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
     co_await sleep_for(kLeaderRenewalInterval);

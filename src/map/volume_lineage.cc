@@ -35,7 +35,8 @@ bool has_later_owner(const VolumeRecord& volume, const VolumeRecord& copy) {
 Generation get_owner_generation(const VolumeRecord& volume) {
   const Generation base{std::to_underlying(volume.origin.revision_base)};
   // The `last_claim` of a migrated record exceeds its generation.
-  return base != Generation::none && (volume.sessions.last_claim == base || volume.generation == base)
+  return base != Generation::none &&
+                 (volume.sessions.last_claim == base || volume.generation == base)
              ? volume.generation_before_rebuilds
              : volume.sessions.last_claim;
 }

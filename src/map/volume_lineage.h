@@ -8,7 +8,8 @@ namespace evac {
 /// Covers what only an operator or a takeover changes: the name, the trash and the fences.
 uint32_t compute_access_digest(const VolumeRecord& volume);
 
-/// Returns the `last_claim` of the latest writer or fence, which a rebuild with missing disks keeps.
+/// Returns the `last_claim` of the latest writer or fence, which a rebuild with missing disks
+/// keeps.
 Generation get_owner_generation(const VolumeRecord& volume);
 
 /// True if `copy`, which has `revision`, holds a change that the rebuild of `volume` has missed.

@@ -123,9 +123,9 @@ Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,
 }
 
 Result<void> CommitRateLimiter::admit_request(const RpcPeer& peer, uint16_t method) {
-  constexpr std::array kLimitedMethods = {Method::open_volume,       Method::claim_volume,
-                                          Method::release_volume,    Method::activate_session,
-                                          Method::raise_barrier, Method::replace_replica};
+  constexpr std::array kLimitedMethods = {Method::open_volume,    Method::claim_volume,
+                                          Method::release_volume, Method::activate_session,
+                                          Method::raise_barrier,  Method::replace_replica};
   if (!is_restricted(peer.identity) || std::ranges::count(kLimitedMethods, Method{method}) == 0) {
     return {};
   }

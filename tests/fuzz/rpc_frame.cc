@@ -48,17 +48,16 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   correct_checksums(input);
   InputStream stream(input, 1 + size % 61);
   StreamReader reader(stream);
-  const auto check_body =
-      check_methods<CreateVolumeRequest, GrowVolumeRequest, DeleteVolumeRequest, ListDisksRequest,
-                    ChangeDisksRequest, SetDiskRiskRequest, UpdateSettingsRequest, GetStatusRequest,
-                    ListEventsRequest, OpenVolumeRequest, AttachVolumeRequest, LookupExtentsRequest,
-                    LookupDisksRequest, ReplaceReplicaRequest, ReportLatencyRequest,
-                    ListVolumesRequest, GetClusterRequest, RegisterDisksRequest, HeartbeatRequest,
-                    ReadBlockRequest, WriteBlockRequest, GetTableRequest, FetchBlocksRequest,
-                    SynchronizeRequest, CheckExtentRequest, ListExtentsRequest, AddDiskRequest,
-                    ProbeShardRequest, InjectFaultsRequest, ReportSessionsRequest,
-                    ReleaseVolumeRequest, ReadRangeRequest, WriteRangeRequest,
-                    PrefetchBlocksRequest, ReserveVersionRequest, SharedWriteRequest>;
+  const auto check_body = check_methods<
+      CreateVolumeRequest, GrowVolumeRequest, DeleteVolumeRequest, ListDisksRequest,
+      ChangeDisksRequest, SetDiskRiskRequest, UpdateSettingsRequest, GetStatusRequest,
+      ListEventsRequest, OpenVolumeRequest, ActivateSessionRequest, ClaimVolumeRequest,
+      LookupExtentsRequest, LookupDisksRequest, ReplaceReplicaRequest, ReportLatencyRequest,
+      ListVolumesRequest, GetClusterRequest, RegisterDisksRequest, HeartbeatRequest,
+      ReadBlockRequest, WriteBlockRequest, GetTableRequest, FetchBlocksRequest, SynchronizeRequest,
+      CheckExtentRequest, ListExtentsRequest, AddDiskRequest, ProbeShardRequest,
+      InjectFaultsRequest, ReportSessionsRequest, ReleaseVolumeRequest, ReadRangeRequest,
+      WriteRangeRequest, PrefetchBlocksRequest, ReserveVersionRequest, SharedWriteRequest>;
   while (const Result<Frame> frame = loop.run(read_frame(reader))) {
     check_body(frame->body, frame->payload);
   }

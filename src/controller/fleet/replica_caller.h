@@ -33,7 +33,8 @@ class ReplicaCaller {
   Task<Result<typename Request::Response>> call_replica(DiskId disk, ExtentId extent,
                                                         const ObservedEntry& observed,
                                                         Request request) {
-    request.header = {disk, extent, observed.entry.epoch, observed.revision};
+    request.header = {disk, extent, observed.entry.epoch, observed.revision,
+                      request.header.generation};
     Frame frame = EVAC_CO_TRY(co_await shards_->exchange_frames(
         fleet_.get_disk(disk).record.address, std::to_underlying(Request::kMethod),
         encode_message(request), is_busy_with_moves() ? get_batch_time(disk) : TimePoint::min()));

@@ -150,7 +150,8 @@ std::optional<MapBackup> load_backup(const MapState& state) {
     bytes += part.bytes;
     if (bytes.size() < part.size) continue;
     if (compute_crc32c(to_bytes(bytes)) != part.checksum) return std::nullopt;
-    const Result<MapBackup> backup = decode_value<MapBackup>(bytes);
+    Result<MapBackup> backup = decode_value<MapBackup>(bytes);
+    if (backup) std::ranges::for_each(backup->volumes, migrate_volume_ownership);
     if (backup && backup->cluster.id == state.get_cluster()->id) return *backup;
     return std::nullopt;
   }

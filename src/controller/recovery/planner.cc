@@ -1,10 +1,9 @@
 #include "controller/recovery/planner.h"
 
 #include "map/fence_lineage.h"
+#include "map/ownership.h"
 #include "map/purge_record.h"
-#include "map/ownership.h"
 #include "map/volume_layout.h"
-#include "map/ownership.h"
 #include "map/volume_lineage.h"
 #include "protocol/trash_messages.h"
 
@@ -148,7 +147,8 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
   }
   extend_to_data(volume, found);
   // The latest writer may be unknown to the disks, so all of them are fenced.
-  apply_ownership_event(volume, RebuildEvent{}, Revision{std::to_underlying(plan_.cluster.revision_base) - 1});
+  apply_ownership_event(volume, RebuildEvent{},
+                        Revision{std::to_underlying(plan_.cluster.revision_base) - 1});
   return volume;
 }
 

@@ -37,9 +37,9 @@ class Describer {
   Description operator()(const OpenVolumeRequest& request) const {
     return {"open", request.name, request.is_read_only ? "read-only" : "", request.client};
   }
-  Description operator()(const AttachVolumeRequest& request) const {
-    return {"take ownership", get_name(request.volume),
-            request.held_generation != Generation::none ? "already held" : "", request.client};
+  Description operator()(const ClaimVolumeRequest& request) const {
+    return {"take ownership", get_name(request.header.volume),
+            request.is_standby ? "live migration" : "", request.header.client};
   }
   Description operator()(const CreateVolumeRequest& request) const {
     return {"volume create", request.name,
@@ -170,7 +170,7 @@ RequestDescription describe_body(const MapState& state, Method method, std::stri
 std::optional<AuditClass> classify_method(Method method) {
   switch (method) {
     case Method::open_volume:
-    case Method::attach_volume:
+    case Method::claim_volume:
     case Method::set_disk_risk:
       return AuditClass::access;
     case Method::get_status:
@@ -196,7 +196,7 @@ std::optional<AuditClass> classify_method(Method method) {
 
 RequestDescription describe_request(const MapState& state, Method method, std::string_view body) {
   return describe_body<
-      OpenVolumeRequest, AttachVolumeRequest, CreateVolumeRequest, GrowVolumeRequest,
+      OpenVolumeRequest, ClaimVolumeRequest, CreateVolumeRequest, GrowVolumeRequest,
       DeleteVolumeRequest, FenceVolumeRequest, UnfenceVolumeRequest, RestoreVolumeRequest,
       PurgeVolumeRequest, RenameVolumeRequest, ReserveVolumeRequest, StartMaintenanceRequest,
       EndMaintenanceRequest, RevokeCertificatesRequest, AcceptLossRequest, ChangeDisksRequest,

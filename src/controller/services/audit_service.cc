@@ -54,6 +54,12 @@ Task<Result<Encoder>> AuditService::record_request(AuditClass audit_class, const
     if (audit_class == AuditClass::access && is_transient(code)) co_return response;
     if (code == ErrorCode::permission_denied) audit_class = AuditClass::access;
     record.error = response.error().message;
+  } else if (Method{frame.method} == Method::claim_volume) {
+    const OwnershipDecision decision =
+        decode_value<SessionResponse>(response->body + response->tagged_fields).value().decision;
+    // The session repeats such a claim after a new activation.
+    if (decision.outcome == SessionOutcome::superseded) co_return response;
+    record.error = decision.refusal;
   }
   if (is_command) {
     log_.end_command(audit_class, std::move(record));

@@ -74,10 +74,9 @@ std::string ClientNames::resolve_owner_name(const VolumeRecord& volume, const Rp
     const bool is_fenced = is_fenced_client(volume, name);
     const auto observer_count = std::ranges::count(observed_names, name);
     const bool is_observed = observer_count > 0;
-    return std::tuple(is_observed && is_fenced, is_observed && is_owner(name), is_fenced,
-                      is_owner(name),
-                      !name.substr(name.rfind('@') + 1).starts_with(kLocalHostPrefix),
-                      observer_count);
+    return std::tuple(
+        is_observed && is_fenced, is_observed && is_owner(name), is_fenced, is_owner(name),
+        !name.substr(name.rfind('@') + 1).starts_with(kLocalHostPrefix), observer_count);
   };
   return *std::ranges::max_element(names, {}, get_rank);
 }

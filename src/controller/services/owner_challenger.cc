@@ -44,11 +44,12 @@ void OwnerChallenger::answer_challenge(const VolumeRecord& volume, TimePoint tim
 
 Task<void> OwnerChallenger::withdraw_challenge(VolumeId id, Revision challenge) {
   // After a failure the challenge can expire, which is safe.
-  std::ignore = co_await update_volume(
-      controller_.cache, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
-        if (volume.sessions.challenge == challenge) volume.sessions.challenge = Revision::none;
-        return {};
-      });
+  std::ignore = co_await update_volume(controller_.cache, id,
+                                       [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+                                         if (volume.sessions.challenge == challenge)
+                                           volume.sessions.challenge = Revision::none;
+                                         return {};
+                                       });
   withdrawing_volumes_.erase(id);
 }
 

@@ -161,7 +161,7 @@ Task<Result<bool>> OwnershipService::needs_challenge(const ActivateSessionReques
       header.token, header.activation_id,
       names_.resolve_owner_name(volume, peer, header.client, header.hosts)};
   // Another host cannot claim the volume, so its open waits for nothing.
-  co_return session.client == volume.owner && has_other_writer(volume, session) &&
+  co_return session.client == volume.owner&& has_other_writer(volume, session) &&
       (request.is_new_token || is_eligible(volume, header.token)) &&
       sessions_.get_writer_presence(volume) == WriterPresence::unknown;
 }
@@ -213,11 +213,12 @@ Task<Result<void>> OwnershipService::propagate_claim(const VolumeRecord& volume,
 
 Task<void> OwnershipService::record_confirmed_fence(VolumeId id, Uuid activation_id) {
   // After a failure, the next writer confirms the fence again.
-  std::ignore = co_await update_volume(
-      controller_.cache, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
-        if (has_activation(volume, activation_id)) volume.has_unconfirmed_fence = false;
-        return {};
-      });
+  std::ignore = co_await update_volume(controller_.cache, id,
+                                       [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+                                         if (has_activation(volume, activation_id))
+                                           volume.has_unconfirmed_fence = false;
+                                         return {};
+                                       });
 }
 
 Task<Result<SessionResponse>> OwnershipService::raise_barrier(const RaiseBarrierRequest& request,
@@ -246,7 +247,6 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   ReportSessionsRequest::Response response{.revision = state.get_revision(),
                                            .sender_host = names_.resolve_sender_host(*peer),
                                            .controller_name = names_.get_controller_name()};
-  response.wall_time = get_wall_time();
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     std::optional<VolumeRecord>& record = response.volumes.emplace_back();

@@ -38,7 +38,9 @@ Result<MapBackup> read_backup(const std::string& path) {
   if (!file || file->checksum != compute_crc32c(to_bytes(file->record))) {
     return make_error(ErrorCode::corrupt, "the map backup {} is truncated or damaged", path);
   }
-  return decode_record<MapBackup>(file->record);
+  MapBackup backup = EVAC_TRY(decode_record<MapBackup>(file->record));
+  std::ranges::for_each(backup.volumes, migrate_volume_ownership);
+  return backup;
 }
 
 void print_backup(const Invocation& invocation, const MapBackup& backup, std::string_view verb,

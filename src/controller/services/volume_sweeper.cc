@@ -1,0 +1,100 @@
+#include "controller/services/volume_sweeper.h"
+
+#include <set>
+
+#include "controller/map/volume_update.h"
+#include "protocol/resolution_messages.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kSweepInterval = 500ms;
+constexpr Duration kMaximumSweepRetryDelay = 8s;
+constexpr Duration kExtentResolutionTimeout = 10s;
+constexpr size_t kResolutionsPerVolume = 16;
+constexpr size_t kResolutionsPerLeader = 128;
+
+class VolumeSweeper {
+ public:
+  explicit VolumeSweeper(ControllerState& controller) : controller_(controller) {}
+
+  Task<void> run() {
+    while (true) {
+      co_await sleep_for(kSweepInterval);
+      for (const auto& [id, volume] : controller_.get_map().get_volumes()) {
+        if (needs_sweep(id, volume.generation) && swept_volumes_.insert(id).second) {
+          sweeps_.spawn(sweep_volume(id, volume.generation));
+        }
+      }
+    }
+  }
+
+ private:
+  bool needs_sweep(VolumeId id, Generation generation) const {
+    const VolumeRecord* volume = controller_.get_map().find_volume(id);
+    return volume != nullptr && volume->settled_generation < generation && !volume->is_shared &&
+           volume->state == VolumeState::ready && controller_.check_reconciled() &&
+           controller_.cache.is_confirmed();
+  }
+
+  Task<void> sweep_volume(VolumeId id, Generation generation) {
+    std::vector<bool> is_extent_settled;
+    for (Duration delay = kSweepInterval; needs_sweep(id, generation);
+         delay = std::min(2 * delay, kMaximumSweepRetryDelay)) {
+      is_extent_settled.resize(controller_.get_map().get_extent_count(id));
+      std::ignore = co_await run_concurrently(
+          is_extent_settled.size(), kResolutionsPerVolume, [&](size_t index) -> Task<Result<void>> {
+            if (is_extent_settled[index]) co_return {};
+            if (co_await resolve_extent({id, static_cast<uint32_t>(index)}, generation)) {
+              is_extent_settled[index] = true;
+            }
+            co_return {};
+          });
+      // The replicas of an extent that is added later start with the generation.
+      if (std::ranges::count(is_extent_settled, false) == 0 &&
+          co_await commit_settled_generation(id, generation)) {
+        break;
+      }
+      co_await sleep_for(delay);
+    }
+    swept_volumes_.erase(id);
+  }
+
+  Task<Result<void>> resolve_extent(ExtentId extent, Generation generation) {
+    const Semaphore::Permit permit = co_await resolutions_.acquire();
+    const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(extent));
+    const Fleet& fleet = controller_.fleet;
+    const auto is_online = [&](DiskId id) { return fleet.get_disk(id).record.is_online(); };
+    if (observed.entry.is_moving() || !std::ranges::all_of(observed.entry.current, is_online)) {
+      co_return make_error(ErrorCode::unavailable, "extent={} is moving or degraded", extent);
+    }
+    const DiskId disk = observed.entry.current[get_random().draw_below(kReplicaCount)];
+    EVAC_CO_TRY(co_await run_with_timeout(
+        kExtentResolutionTimeout,
+        controller_.replicas.call_replica(disk, extent, observed,
+                                          ResolveExtentRequest{{.generation = generation}})));
+    co_return {};
+  }
+
+  Task<Result<Revision>> commit_settled_generation(VolumeId id, Generation generation) {
+    return update_volume(
+        controller_.cache, id, [generation](VolumeRecord& volume, Transaction&) -> Result<void> {
+          volume.settled_generation = std::max(volume.settled_generation, generation);
+          return {};
+        });
+  }
+
+  ControllerState& controller_;
+  std::set<VolumeId> swept_volumes_;
+  Semaphore resolutions_{kResolutionsPerLeader};
+  TaskScope sweeps_;
+};
+
+}  // namespace
+
+Task<void> sweep_unsettled_volumes(ControllerState& controller) {
+  VolumeSweeper sweeper(controller);
+  co_await sweeper.run();
+}
+
+}  // namespace evac
