@@ -1,0 +1,120 @@
+#include "map/ownership.h"
+
+#include <gtest/gtest.h>
+
+#include "map/ownership_migration.h"
+
+namespace evac::ownership_test {
+namespace {
+
+using enum SessionOutcome;
+
+class OwnershipMachineTest : public testing::Test {
+ protected:
+  SessionOutcome apply_event(const OwnershipEvent& event) {
+    return apply_ownership_event(volume, event, Revision{counter += 10}).outcome;
+  }
+  SessionIdentity make_session(const std::string& client) {
+    ++counter;
+    return {{TokenId{counter}, volume.sessions.last_claim}, {1, counter}, client};
+  }
+  /// Gives `session` a new activation id.
+  SessionOutcome open_session(SessionIdentity& session, bool may_end_writer = false) {
+    session.activation_id = {1, ++counter};
+    return apply_event(ActivateEvent{session, volume.generation, false, may_end_writer});
+  }
+  SessionIdentity start_writer(const std::string& client) {
+    SessionIdentity session = make_session(client);
+    EXPECT_EQ(open_session(session), granted);
+    EXPECT_EQ(apply_event(ClaimEvent{session}), granted);
+    return session;
+  }
+
+  VolumeRecord volume;
+  uint64_t counter = 100;
+};
+
+TEST_F(OwnershipMachineTest, DelayedDuplicatesLeaveAReconnectedWriterUnchanged) {
+  const SessionIdentity first = start_writer("a");
+  SessionIdentity second = first;
+  ASSERT_EQ(open_session(second), granted);
+  EXPECT_FALSE(volume.is_settled());
+  ASSERT_EQ(apply_event(ClaimEvent{second}), granted);
+  const std::string expected = encode_value(volume);
+  EXPECT_EQ(apply_event(ActivateEvent{first}), superseded);
+  EXPECT_EQ(apply_event(ClaimEvent{first}), superseded);
+  EXPECT_EQ(apply_event(BarrierEvent{first, volume.generation}), superseded);
+  apply_event(ReleaseEvent{first});
+  EXPECT_EQ(apply_event(ActivateEvent{second}), granted);
+  EXPECT_EQ(apply_event(ClaimEvent{second}), granted);
+  EXPECT_EQ(encode_value(volume), expected);
+}
+
+TEST_F(OwnershipMachineTest, TokenThatHasReadBesideAWriterNeverActivates) {
+  const SessionIdentity writer = start_writer("a");
+  SessionIdentity reader = make_session("a");
+  EXPECT_EQ(open_session(reader), refused);
+  apply_event(ReleaseEvent{writer});
+  EXPECT_TRUE(volume.is_settled());
+  EXPECT_FALSE(volume.has_owner());
+  EXPECT_EQ(open_session(reader), refused);
+  EXPECT_EQ(apply_event(ClaimEvent{writer}), superseded);
+}
+
+TEST_F(OwnershipMachineTest, BarrierKeepsTheWriterAndIsIdempotent) {
+  const SessionIdentity writer = start_writer("a");
+  const BarrierEvent barrier{writer, volume.generation};
+  EXPECT_EQ(apply_event(barrier), granted);
+  const Generation generation = volume.generation;
+  EXPECT_GT(generation, barrier.generation);
+  EXPECT_EQ(apply_event(barrier), granted);
+  EXPECT_EQ(volume.generation, generation);
+  EXPECT_FALSE(volume.is_settled());
+  EXPECT_EQ(get_session_phase(volume), SessionPhase::writing);
+}
+
+TEST_F(OwnershipMachineTest, EvictionAndRebuildMakeEveryTokenIneligible) {
+  for (const OwnershipEvent& event :
+       {OwnershipEvent(RebuildEvent{}), OwnershipEvent(EvictEvent{})}) {
+    SessionIdentity writer = start_writer("a");
+    SessionIdentity other = make_session("b");
+    apply_event(event);
+    EXPECT_EQ(open_session(writer), refused);
+    EXPECT_EQ(open_session(other), refused);
+  }
+}
+
+TEST_F(OwnershipMachineTest, SuccessorTakesTheOwnershipOnceAtItsFirstWrite) {
+  SessionIdentity source = start_writer("a");
+  SessionIdentity successor{{TokenId{1}, source.token.limit, {source.token.id}}, {}, "b"};
+  ASSERT_EQ(open_session(successor), standby);
+  const SessionIdentity closed = successor;
+  ASSERT_EQ(open_session(successor), standby);
+  EXPECT_TRUE(has_activation(volume, source.activation_id));
+  EXPECT_EQ(apply_event(ClaimEvent{successor, {}, true}), granted);
+  EXPECT_EQ(apply_event(ClaimEvent{successor, {}, true}), granted);
+  EXPECT_EQ(volume.owner, "b");
+  EXPECT_EQ(apply_event(ClaimEvent{closed, {}, true}), superseded);
+  EXPECT_EQ(open_session(source, true), refused);
+}
+
+TEST_F(OwnershipMachineTest, MigrationKeepsOnlyTheExportNameOfTheWriterEligible) {
+  volume.generation = volume.settled_generation = Generation{50};
+  volume.owner = "a";
+  volume.old_host_caches.stored_value = {{TokenId{7}, Generation{51}}, {TokenId{8}, Generation{1}}};
+  volume.old_host_cache_history.stored_value.writer_id = TokenId{7};
+  migrate_volume_ownership(volume);
+  const std::string expected = encode_value(volume);
+  migrate_volume_ownership(volume);
+  EXPECT_EQ(encode_value(volume), expected);
+  EXPECT_FALSE(volume.is_settled());
+  EXPECT_FALSE(is_eligible(volume, {TokenId{8}, Generation{50}}));
+  SessionIdentity session{{TokenId{7}, Generation{20}}, {}, "b"};
+  EXPECT_EQ(open_session(session), refused);
+  session.client = "a";
+  EXPECT_EQ(open_session(session), granted);
+  EXPECT_EQ(apply_event(ClaimEvent{session}), granted);
+}
+
+}  // namespace
+}  // namespace evac::ownership_test
