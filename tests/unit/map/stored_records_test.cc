@@ -91,9 +91,7 @@ TEST(StoredRecordsTest, DecodesVolumeRecordOfFormat3) {
       .creation_id = {5, 6},
       .owner = "o",
       .fenced_owners = {"f"},
-      .former_owner = "p",
       .settled_generation = Generation{7},
-      .challenge_count = 8,
       .trash_time_left = 9s,
       .stripe_width = 10,
       .stripe_unit_blocks = 11,
@@ -101,17 +99,11 @@ TEST(StoredRecordsTest, DecodesVolumeRecordOfFormat3) {
       .name_revision = Revision{13},
       .is_layout_unknown = true,
       .origin = {Revision{14}, Revision{15}, 16},
-      .preceding_generation = Generation{17},
-      .owner_aliases = {{"o", {{"c", "n", true}}}},
-      .unfinished_generation = Generation{18},
-      .earlier_unfinished_generation = Generation{19},
       .has_unconfirmed_fence = true,
-      .host_caches =
-          {{HostCacheId{20}, Generation{21}, {22, 23}, Generation{24}, Uuid{25, 26}, true}},
-      .withdrawn_claims = {Generation{27}},
       .earlier_origins = {{Revision{28}, Revision{29}, 30}},
-      .host_cache_history = {31, 32, HostCacheId{33}, 34},
-      .generation_before_rebuilds = Generation{35}};
+      // The results of migrate_volume_ownership.
+      .generation_before_rebuilds = Generation{36},
+      .sessions = {.last_claim = Generation{6}, .is_initialized = true}};
   expect_stored_record(expected,
                        "0209000000010176020103040506000702016f0008030101660009020170000a0107000b"
                        "0108000c0580b4c4c321000d010a000e010b000f010c0010010d001101010012030e0f10"
