@@ -42,7 +42,7 @@ TEST(VolumeLineageTest, MissedOwnerIsTakenUnlessTheVolumeHasHadALaterWriter) {
       VolumeRecord copy = volume;
       copy.owner = missed_owner;
       volume.owner = "rebuilt";
-      volume.generation =
+      volume.sessions.last_claim =
           Generation{std::to_underlying(kRevisionBase) + (has_later_writer ? 1 : 0)};
       merge_missed_change(volume, copy, kMissedRevision);
       EXPECT_EQ(volume.owner, has_later_writer ? "rebuilt" : missed_owner);
@@ -70,7 +70,7 @@ TEST(VolumeLineageTest, MissedUnfenceLiftsAFenceOnlyIfItCannotHaveBeenRepeated) 
     VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
     volume.fenced_owners = {"host"};
     volume.origin.access_digest = compute_access_digest(volume);
-    volume.generation = Generation{generation};
+    volume.sessions.last_claim = Generation{generation};
     merge_copy(volume, "scans", VolumeState::ready);
     EXPECT_EQ(volume.fenced_owners.empty(), Revision{generation} == kRevisionBase);
   }
