@@ -14,7 +14,7 @@ struct ConnectionThreadOptions;
 class StateDirectory;
 
 /// When a writer or an owner counts as unreachable. No safety property depends on these.
-struct SessionTimeouts {
+struct OwnershipTimeouts {
   /// An owner that has had no writable connection for this long can be displaced.
   Duration owner_timeout = 60s;
   /// Exceeds kSessionReportInterval, so that a connected client answers every challenge.
@@ -36,7 +36,7 @@ struct ControllerOptions {
   /// The serial number of the controller's certificate; empty without TLS.
   std::string certificate_serial;
   VolumeIdSource volume_id_source = draw_volume_id;
-  SessionTimeouts session_timeouts;
+  OwnershipTimeouts ownership_timeouts;
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.

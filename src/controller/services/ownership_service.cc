@@ -46,7 +46,7 @@ void add_method_with_revocations(
 
 OwnershipService::OwnershipService(ControllerState& controller, RpcServer& server,
                                    const ControllerOptions& options)
-    : controller_(controller), timeouts_(options.session_timeouts), names_(options) {
+    : controller_(controller), timeouts_(options.ownership_timeouts), names_(options) {
   const CertificateRegistry* certificates = options.certificates.get();
   add_method_with_revocations(server, certificates, this, &OwnershipService::open_volume);
   server.add_method(*this, &OwnershipService::activate_session);

@@ -48,7 +48,7 @@ class OwnershipService {
   void observe_volume(VolumeId id);
 
   ControllerState& controller_;
-  SessionTimeouts timeouts_;
+  OwnershipTimeouts timeouts_;
   ClientNames names_;
   SessionTable sessions_{names_};
   OwnerChallenger challenger_{controller_, sessions_, timeouts_.challenge_timeout};
