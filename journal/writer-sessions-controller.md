@@ -33,3 +33,17 @@ Reconciling a volume before its activation was rejected, because one of its up t
   fenced name is a translated address that only stopped controllers see. Its former tokens stay ineligible.
 - **Records migrate when they are decoded.** `last_claim` becomes `generation` + 1, the limit of a name that was printed
   while the volume had no owner. `last_writer` is the host cache that has written under the present generation.
+
+## State
+
+The 30 quick Spin searches and the 6 unit tests of the state machine pass. The controller's services and the sweeper
+have never run. Open:
+
+- The scenario's workload and `OwnershipMonitor` lack tokens, reconnections and migrations. The monitor still counts a
+  closed handle as the owner (seed 74994), and accepts a refusal after any new generation, which is now too weak.
+- The scripted tests of ownership, eviction, claims, takeovers and recovery, the planted bugs and the docs are unchanged.
+- The model lacks the deferred activation of an open without controllers. Its two deep searches have not run.
+- `writer_check.cc`: a replica can learn a generation before its claim, and then refuse a client whose certificate is
+  fenced at another address.
+- The migration loses the writer's token if its 0.3 process closed cleanly. It does not set `has_unconfirmed_fence`.
+- `fence_revision` and `unfence_revision` must keep the tags that they have on `main`, so `sessions` goes after them.
