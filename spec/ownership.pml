@@ -1,20 +1,24 @@
-/* Ownership and settling of one block with three replicas; see README.md.
+/* The writer sessions of two hosts on one block with three replicas; see README.md.
  *
- * Connections 0 and 1 belong to one host and use different gateways; connection 2 belongs to
- * another. Each opens, reads, may take the ownership, writes once and closes. Writes, releases and
- * the replicas' views of the generation are delayed arbitrarily, and any stored version can spread
- * to another replica, as by a write-back or a synchronization. */
+ * A host keeps its token and its cached value across reconnections. Writes, releases and the first
+ * write of a closed connection are delayed arbitrarily. A replica learns a generation only from a
+ * request, which is the worst case for a fence. An activation can end any writer at any time, so no
+ * property depends on a timeout. */
+
+#include "macros.pml"
 
 mtype = {
   no_rule,
-  commit_before_send, owner_excludes_others, unchanged_since_open, observed_owner,
-  release_checks_generation, release_ends_claim, failed_write_raises_generation,
-  eviction_raises_generation, takeover_is_unsettled, settle_before_read, final_all_members,
-  final_highest_version, confirm_provisional_read, sweep_fences, sweep_all_members,
-  settled_same_generation
+  token_is_identity, token_limit, activation_raises_generation, reconnection_activates,
+  ended_writer_unsettles, refused_open_raises_claim, claim_before_send, claim_checks_activation,
+  session_read_is_decided, session_read_fences, unknown_write_needs_barrier,
+  release_checks_activation, release_ends_activation, release_reports_unknown_write,
+  eviction_clears_last_writer, eviction_raises_claim, rebuild_invalidates_tokens,
+  successor_claims_once, successor_names_source, barrier_unsettles, adoption_checks_activation,
+  sweep_fences, sweep_all_members, sweep_commits_start_generation
 };
-mtype = { all_properties, stable_block, only_owner_writes, single_owner };
-mtype:phase = { opened, owning, closing, closed };
+mtype = { all_properties, stable_cache, no_lost_write, no_evicted_claim, no_released_claim };
+mtype:role = { closed, reader, standby, activated };
 
 #ifndef REMOVED_RULE
 #define REMOVED_RULE no_rule
@@ -22,234 +26,430 @@ mtype:phase = { opened, owning, closing, closed };
 #ifndef PROPERTY
 #define PROPERTY all_properties
 #endif
-/* Reduction: a search lets one connection read, because the others' reads only spread versions. */
-#ifndef READER
-#define READER 2
+/* Bounds the commits that raise the generation. */
+#ifndef GENERATIONS
+#define GENERATIONS 3
 #endif
-/* The connection that is left out, or 3 for none. */
-#ifndef OMITTED
-#define OMITTED 1
+#ifndef WRITES
+#define WRITES 1
+#endif
+#ifndef HOSTS
+#define HOSTS 2
+#endif
+/* Each of these is 0 or 1. With MIGRATION, host 1 is the successor of host 0. */
+#ifndef MIGRATION
+#define MIGRATION 0
+#endif
+#ifndef EVICTION
+#define EVICTION 0
+#endif
+#ifndef REBUILD
+#define REBUILD 0
+#endif
+#ifndef SWEEP
+#define SWEEP 0
+#endif
+/* A barrier that no session has requested, such as that of a snapshot. */
+#ifndef FOREIGN_BARRIER
+#define FOREIGN_BARRIER 0
+#endif
+/* The two limits of a migration: a write of the source has failed, and the migration is cancelled
+ * after the destination has submitted a write. */
+#ifndef MIGRATES_AFTER_FAILURE
+#define MIGRATES_AFTER_FAILURE 0
+#endif
+#ifndef CANCELS_AFTER_WRITE
+#define CANCELS_AFTER_WRITE 0
 #endif
 
 #define HAS_RULE(rule) (REMOVED_RULE != rule)
-#define CHECK(property, condition) \
-  assert((PROPERTY != all_properties && PROPERTY != property) || (condition))
-#define WHEN(condition, action) if :: condition -> action :: else fi
-#define HOST(c) ((c) == 2 -> 2 : 1)
-#define FIRST_VERSION(generation) (2 * (generation))
-#define WRITE_VERSION(generation) (2 * (generation) + 1)
-#define NONE 255
+#define NO_VALUE 255
+#define RAISE(variable, value) WHEN((value) > variable, variable = (value))
+/* Values number the writes in the order of their submission. A ballot precedes its generation. */
+#define WRITE_VERSION(generation, value) (8 * (generation) + (value))
+#define BALLOT_VERSION(generation) (8 * (generation) - 1)
+#define TOKEN(h) (HAS_RULE(token_is_identity) * (h) + 1)
+#define THIRD_TOKEN 3
+#define IS_SUCCESSOR(h) (MIGRATION && (h) == 1)
+#define IS_ELIGIBLE(h) \
+  (!HAS_RULE(token_limit) || last_writer == TOKEN(h) || last_claim == limit[h] || \
+   (IS_SUCCESSOR(h) && (last_writer == TOKEN(0) || !HAS_RULE(successor_names_source))))
+#define OPENS_AS_STANDBY(h) (IS_SUCCESSOR(h) && last_writer != TOKEN(h))
+#define RUNS_GUEST(h) (!MIGRATION || guest_host == (h))
+#define IS_IDLE(h) (role[h] != closed && pending_value[h] == 0)
+#define CAN_READ(h) \
+  (IS_IDLE(h) && RUNS_GUEST(h) && !(role[h] == standby && has_unacknowledged_write && \
+                                    !MIGRATES_AFTER_FAILURE) && \
+   !(has_unknown_write[h] && HAS_RULE(unknown_write_needs_barrier)))
+#define CAN_COMMIT (generation < GENERATIONS)
+/* A read quorum is named by the replica that it omits. */
+#define FIRST(omitted) (((omitted) + 1) % 3)
+#define SECOND(omitted) (((omitted) + 2) % 3)
+#define NEWEST(omitted) \
+  (stored_version[FIRST(omitted)] > stored_version[SECOND(omitted)] -> FIRST(omitted) \
+                                                                     : SECOND(omitted))
+#define ARE_REPLICAS_EQUAL \
+  (stored_version[0] == stored_version[1] && stored_version[1] == stored_version[2])
 
-/* The map. */
-byte revision, generation, settled_generation, owner, former_owner, fenced_owner;
-bool has_evicted;
+/* The volume record. An activation is named by the generation that it has committed. */
+byte generation, settled_generation, activation, last_writer, last_claim = 1;
+bool has_writer;
+/* The highest last_claim of any history, and the record before the latest claim. */
+byte claim_count = 1, earlier_writer, earlier_claim = 1;
 
-/* The replicas. A value is the number of the connection that wrote it, from 1. */
 byte known_generation[3], stored_version[3], stored_value[3];
 
-mtype:phase phase[3];
-byte claim[3], observed_generation[3], observed_host[3];
-bool has_sent[3];
+/* What a host keeps across its connections. A limit of 0 means that it has no token. */
+byte limit[2], cached_value[2] = NO_VALUE;
+bool is_evicted[2];
 
-/* The reader's settler, and what the reader has last returned. */
-byte read_generation, provisional_version = NONE;
-bool is_settled;
-byte last_value = NONE;
-bool was_owner;
+/* The present connection of each host. */
+mtype:role role[2] = closed;
+byte own_activation[2], own_generation[2], pending_value[2];
+bool is_settled[2], has_claim[2], has_sent[2], has_unknown_write[2];
 
-hidden byte swapped;
+/* The versions that were sent, which a replica can receive at any time. */
+byte sent_version[WRITES + 1], sent_count;
+/* The first write of a closed connection, which still awaits its claim. */
+byte delayed_host, delayed_activation, delayed_value;
+/* A duplicate of the latest release, or of the claim before it, can arrive at any time. */
+byte released_activation;
+
+byte sweep_generation, guest_host, write_count, minimum_value;
+bool is_sweep_complete, has_unacknowledged_write, has_had_fault;
+
+hidden byte swapped, source, replica;
 
 /* Reduction: the replicas are symmetric, so they are kept sorted. */
+#define SWAP(array, d, e) swapped = array[d]; array[d] = array[e]; array[e] = swapped
 inline order_replicas(d, e) {
   WHEN(stored_version[d] * 8 + known_generation[d] > stored_version[e] * 8 + known_generation[e],
-       swapped = stored_version[d]; stored_version[d] = stored_version[e]; stored_version[e] = swapped;
-       swapped = stored_value[d]; stored_value[d] = stored_value[e]; stored_value[e] = swapped;
-       swapped = known_generation[d]; known_generation[d] = known_generation[e];
-       known_generation[e] = swapped)
+       SWAP(stored_version, d, e); SWAP(stored_value, d, e); SWAP(known_generation, d, e))
 }
 
-inline sort_replicas() { order_replicas(0, 1); order_replicas(1, 2); order_replicas(0, 1) }
-
-inline fence_replica(d, G) { WHEN(known_generation[d] < G, known_generation[d] = G) }
-
-inline fence_replicas(G) { fence_replica(0, G); fence_replica(1, G); fence_replica(2, G) }
-
-inline store_block(d, V, value) {
-  WHEN(stored_version[d] < V, stored_version[d] = V; stored_value[d] = value)
+/* Checks what every read quorum would return. */
+inline check_state() {
+  order_replicas(0, 1); order_replicas(1, 2); order_replicas(0, 1);
+  for (replica : 0 .. 2) {
+    source = stored_value[NEWEST(replica)];
+    CHECK(no_lost_write, source >= minimum_value);
+    CHECK(stable_cache, cached_value[0] == NO_VALUE || !IS_ELIGIBLE(0) || source == cached_value[0]);
+    CHECK(stable_cache, cached_value[1] == NO_VALUE || !IS_ELIGIBLE(1) || source == cached_value[1])
+  }
 }
 
-#define IS_OWNER(c) (phase[c] == owning && owner == HOST(c) && generation == claim[c])
+#define RAISE_GENERATION(is_clean) \
+  WHEN((is_clean) && settled_generation == generation, settled_generation++); \
+  generation++
 
-#define IS_GRANTED(c) \
-  (fenced_owner != HOST(c) && \
-   (owner == 0 || owner == HOST(c) || !HAS_RULE(owner_excludes_others)) && \
-   claim[c] >= generation && \
-   (claim[c] > generation || former_owner == 0 || !HAS_RULE(release_ends_claim)) && \
-   (owner == HOST(c) || former_owner == HOST(c) || \
-    (observed_generation[c] == generation || !HAS_RULE(unchanged_since_open)) && \
-    (observed_host[c] == 0 || observed_host[c] == HOST(c) || !HAS_RULE(observed_owner) || \
-     !HAS_RULE(owner_excludes_others))))
-
-inline take_ownership(c) {
-  CHECK(single_owner, (owner == 0 || owner == HOST(c)) && phase[c] != closed);
-  WHEN(settled_generation == generation &&
-       (generation == 0 || former_owner != 0 || !HAS_RULE(takeover_is_unsettled)),
-       settled_generation = claim[c]);
-  generation = claim[c];
-  owner = HOST(c);
-  former_owner = 0;
-  phase[c] = owning;
-  observed_generation[c] = 0;
-  observed_host[c] = 0;
-  WHEN(c == READER, read_generation = generation; is_settled = settled_generation == generation)
+inline raise_claim() {
+  claim_count++;
+  last_claim = claim_count
 }
 
-#define IS_ACKNOWLEDGED(c) (stored_version[0] >= WRITE_VERSION(claim[c]))
-
-inline close_writer(c) {
-  WHEN(owner == HOST(c) && former_owner == 0 &&
-       (generation == claim[c] || !HAS_RULE(release_checks_generation)),
-       CHECK(single_owner, !IS_OWNER(0) && !IS_OWNER(1) && !IS_OWNER(2));
-       former_owner = owner;
-       generation = generation +
-                    (has_sent[c] && !IS_ACKNOWLEDGED(c) && HAS_RULE(failed_write_raises_generation)));
-  phase[c] = closed
+inline commit_activation() {
+  RAISE_GENERATION(!has_writer || !HAS_RULE(ended_writer_unsettles));
+  has_writer = false;
+  activation = generation
 }
 
-#define DELIVERY_STEP(c, d) \
-  :: d_step { has_sent[c] && claim[c] >= known_generation[d] && \
-              WRITE_VERSION(claim[c]) > stored_version[d] -> \
-       CHECK(only_owner_writes, phase[c] != opened); \
-       fence_replica(d, claim[c]); store_block(d, WRITE_VERSION(claim[c]), c + 1); sort_replicas() }
+#define COMMIT_CLAIM(token) \
+  earlier_writer = REBUILD * last_writer; \
+  earlier_claim = REBUILD * last_claim; \
+  has_writer = true; \
+  last_writer = token; \
+  raise_claim()
 
-/* The reader writes only once its provisional read is confirmed. */
-#define MAY_WRITE(c) (phase[c] == owning && (c != READER || provisional_version == NONE))
-
-active [3] proctype run_connection() {
-end:
-  do
-  :: d_step { phase[_pid] == 0 && _pid != OMITTED && (_pid != 1 || phase[0] != 0) ->
-       revision++;
-       phase[_pid] = opened;
-       claim[_pid] = revision;
-       observed_generation[_pid] = generation;
-       observed_host[_pid] = owner;
-       WHEN(_pid == READER,
-            read_generation = generation; is_settled = settled_generation == generation) }
-  /* A duplicate of the request can arrive after the release. */
-  :: d_step { (phase[_pid] == opened || phase[_pid] == closed) && IS_GRANTED(_pid) ->
-       take_ownership(_pid) }
-  :: d_step { !has_sent[_pid] &&
-              (MAY_WRITE(_pid) || phase[_pid] == opened && !HAS_RULE(commit_before_send)) ->
-       has_sent[_pid] = true }
-  DELIVERY_STEP(_pid, 0)
-  DELIVERY_STEP(_pid, 1)
-  DELIVERY_STEP(_pid, 2)
-  :: d_step { phase[_pid] == owning -> phase[_pid] = closing }
-  :: d_step { phase[_pid] == closing -> revision++; close_writer(_pid) }
-  od
+inline commit_host_claim(h) {
+  CHECK(no_evicted_claim, !is_evicted[h]);
+  COMMIT_CLAIM(TOKEN(h))
 }
 
-/* A block changes under the owner only by its host's writes: by those of its own connection, or,
- * before it was the owner, of the other one. */
-inline return_value(value) {
-  CHECK(stable_block,
-        !IS_OWNER(READER) || last_value == NONE || value == last_value || value == READER + 1 ||
-        !was_owner && value != 0 && HOST(value - 1) == HOST(READER));
-  last_value = value;
-  was_owner = IS_OWNER(READER)
+inline send_write(write_generation, value) {
+  sent_version[sent_count] = WRITE_VERSION(write_generation, value);
+  sent_count++
 }
 
-hidden byte read_version, read_value;
+inline store_block(d, version, value) {
+  WHEN(version > stored_version[d], stored_version[d] = version; stored_value[d] = value)
+}
 
-#define IS_FINAL \
-  (stored_version[0] <= read_version && stored_version[1] <= read_version && \
-   stored_version[2] <= read_version || !HAS_RULE(final_highest_version))
-#define IS_UNCHANGED \
-  (provisional_version == NONE || provisional_version == read_version || \
-   !HAS_RULE(confirm_provisional_read))
-#define IS_FENCED \
-  (known_generation[0] > read_generation || known_generation[1] > read_generation || \
-   known_generation[2] > read_generation)
+inline fence_replicas(fence_generation) {
+  for (replica : 0 .. 2) { RAISE(known_generation[replica], fence_generation) }
+}
 
-/* An ordinary read from replicas d < e, and then a query that the third answers or not. */
-inline read_block(d, e, has_third_answer) {
-  fence_replica(d, read_generation);
-  fence_replica(e, read_generation);
-  read_version = stored_version[e];
-  read_value = stored_value[e];
-  store_block(d, read_version, read_value);
-  WHEN(has_third_answer, fence_replicas(read_generation));
+inline return_value(h, value) {
+  cached_value[h] = value;
+  RAISE(minimum_value, cached_value[h])
+}
+
+inline adopt_generation(h) {
+  own_generation[h] = generation;
+  is_settled[h] = settled_generation == generation;
+  has_sent[h] = false;
+  has_unknown_write[h] = false
+}
+
+inline close_connection(h) {
+  WHEN(pending_value[h] > 0 && !has_sent[h],
+       delayed_host = h; delayed_activation = own_activation[h]; delayed_value = pending_value[h]);
+  role[h] = closed;
+  own_activation[h] = 0; own_generation[h] = 0; pending_value[h] = 0;
+  is_settled[h] = false; has_claim[h] = false; has_sent[h] = false; has_unknown_write[h] = false
+}
+
+inline open_connection(h, new_role) {
+  close_connection(h);
+  WHEN(limit[h] == 0, limit[h] = (IS_SUCCESSOR(h) -> limit[0] : last_claim));
+  role[h] = new_role
+}
+
+inline read_quorum(h, omitted) {
   if
-  :: phase[READER] == owning && !IS_UNCHANGED -> phase[READER] = closing
-  :: else ->
-     if
-     :: is_settled || read_version >= FIRST_VERSION(read_generation) ||
-        !HAS_RULE(settle_before_read) ||
-        (has_third_answer -> IS_FINAL : !HAS_RULE(final_all_members))
-     :: else ->
-        if
-        :: phase[READER] == opened ->
-           WHEN(provisional_version == NONE, provisional_version = read_version)
-        :: phase[READER] == owning && !IS_FENCED ->
-           fence_replicas(read_generation);
-           store_block(0, FIRST_VERSION(read_generation), read_value);
-           store_block(1, FIRST_VERSION(read_generation), read_value);
-           store_block(2, FIRST_VERSION(read_generation), read_value)
-        :: else
-        fi
-     fi;
-     WHEN(phase[READER] == owning, provisional_version = NONE);
-     return_value(read_value)
-  fi;
-  sort_replicas()
+  :: d_step {
+       CAN_READ(h) && (is_settled[h] || !HAS_RULE(session_read_is_decided)) &&
+           stored_version[NEWEST(omitted)] < WRITE_VERSION(own_generation[h], 0) ->
+       RAISE(known_generation[FIRST(omitted)], own_generation[h]);
+       RAISE(known_generation[SECOND(omitted)], own_generation[h]);
+       source = stored_value[NEWEST(omitted)];
+       return_value(h, source)
+     }
+  /* A ballot of two replicas, as with a short set. One of all three is a special case. */
+  :: d_step {
+       CAN_READ(h) && !is_settled[h] &&
+           stored_version[NEWEST(omitted)] < WRITE_VERSION(own_generation[h], 0) &&
+           known_generation[FIRST(omitted)] <= own_generation[h] &&
+           known_generation[SECOND(omitted)] <= own_generation[h] ->
+       source = stored_value[NEWEST(omitted)];
+       for (replica : 0 .. 2) {
+         WHEN(replica != omitted, known_generation[replica] = own_generation[h];
+                                store_block(replica, BALLOT_VERSION(own_generation[h]), source))
+       }
+       return_value(h, source);
+       REPORT_REACHED(source > 0, ballot_read)
+     }
+  fi
 }
 
-#define IS_READING (phase[READER] == opened || phase[READER] == owning)
-#define READ_STEPS(d, e) \
-  :: d_step { IS_READING -> read_block(d, e, false) } \
-  :: d_step { IS_READING -> read_block(d, e, true) }
-#define SPREAD_STEP(d, e) \
-  :: d_step { stored_version[d] < stored_version[e] -> \
-       store_block(d, stored_version[e], stored_value[e]); sort_replicas() }
-#define VIEW_STEP(d) \
-  :: d_step { known_generation[d] < generation -> known_generation[d] = generation; sort_replicas() }
+inline step_host(h) {
+  if
+  :: d_step {
+       CAN_COMMIT && !OPENS_AS_STANDBY(h) && (limit[h] == 0 || IS_ELIGIBLE(h)) &&
+           (h == 0 || limit[0] > 0) ->
+       source = own_activation[h];
+       open_connection(h, activated);
+       if
+       :: !HAS_RULE(reconnection_activates) && source > 0 && source == activation
+       :: !HAS_RULE(activation_raises_generation) && has_writer -> has_writer = false
+       :: else -> commit_activation()
+       fi;
+       own_activation[h] = activation;
+       adopt_generation(h)
+     }
+  /* An open beside a writer that the controller does not end. */
+  :: d_step {
+       has_writer && last_writer != TOKEN(h) && !IS_SUCCESSOR(h) && limit[h] == 0 ->
+       open_connection(h, reader);
+       WHEN(HAS_RULE(refused_open_raises_claim), raise_claim());
+       adopt_generation(h)
+     }
+  :: d_step {
+       OPENS_AS_STANDBY(h) && limit[0] > 0 -> open_connection(h, standby); adopt_generation(h)
+     }
 
-active proctype run_reader() {
-end:
-  do
-  READ_STEPS(0, 1)
-  READ_STEPS(0, 2)
-  READ_STEPS(1, 2)
-  :: d_step { IS_READING && !is_settled &&
-              stored_version[0] == stored_version[1 + HAS_RULE(sweep_all_members)] ->
-       WHEN(HAS_RULE(sweep_fences), fence_replicas(read_generation));
-       is_settled = true;
-       sort_replicas() }
-  :: d_step { is_settled && (read_generation == generation || !HAS_RULE(settled_same_generation)) ->
-       settled_generation = generation }
-  od
+  :: read_quorum(h, 0)
+  :: read_quorum(h, 1)
+  :: read_quorum(h, 2)
+  :: d_step {
+       CAN_READ(h) && ARE_REPLICAS_EQUAL ->
+       WHEN(HAS_RULE(session_read_fences), fence_replicas(own_generation[h]));
+       source = stored_value[0];
+       return_value(h, source)
+     }
+
+  :: d_step {
+       IS_IDLE(h) && RUNS_GUEST(h) && role[h] != reader && write_count < WRITES ->
+       write_count++;
+       pending_value[h] = write_count;
+       cached_value[h] = NO_VALUE;
+       has_unacknowledged_write = MIGRATION
+     }
+  :: d_step {
+       pending_value[h] > 0 && role[h] == activated && !has_claim[h] && IS_ELIGIBLE(h) &&
+           own_activation[h] == activation ->
+       WHEN(HAS_RULE(claim_before_send), commit_host_claim(h));
+       has_claim[h] = true
+     }
+  :: d_step {
+       pending_value[h] > 0 && role[h] == standby && CAN_COMMIT && IS_ELIGIBLE(h) &&
+           last_writer != TOKEN(h) ->
+       commit_activation();
+       commit_host_claim(h);
+       role[h] = activated; own_activation[h] = activation; has_claim[h] = true;
+       adopt_generation(h)
+     }
+  :: d_step {
+       pending_value[h] > 0 && has_claim[h] && !has_sent[h] && sent_count <= WRITES ->
+       send_write(own_generation[h], pending_value[h]);
+       has_sent[h] = true
+     }
+  :: d_step {
+       has_sent[h] && ARE_REPLICAS_EQUAL &&
+           stored_version[0] == WRITE_VERSION(own_generation[h], pending_value[h]) ->
+       REPORT_REACHED(IS_SUCCESSOR(h) && minimum_value > 0, successor_write);
+       REPORT_REACHED(own_generation[h] > own_activation[h], write_after_barrier);
+       REPORT_REACHED(h == 1 && minimum_value > 0, takeover_write);
+       return_value(h, pending_value[h]);
+       pending_value[h] = 0; has_sent[h] = false; has_unacknowledged_write = false
+     }
+  :: d_step {
+       has_sent[h] -> pending_value[h] = 0; has_sent[h] = false; has_unknown_write[h] = true
+     }
+
+  :: d_step {
+       (has_unknown_write[h] || FOREIGN_BARRIER) && role[h] == activated && CAN_COMMIT &&
+           own_activation[h] == activation &&
+           own_generation[h] == generation ->
+       RAISE_GENERATION(!HAS_RULE(barrier_unsettles))
+     }
+  /* A pending write is then sent again, under a new version. */
+  :: d_step {
+       role[h] == activated && own_generation[h] < generation &&
+           (own_activation[h] == activation || !HAS_RULE(adoption_checks_activation)) ->
+       adopt_generation(h)
+     }
+
+  :: d_step {
+       IS_IDLE(h) && has_claim[h] && CAN_COMMIT && own_activation[h] == activation ->
+       RAISE_GENERATION(!has_unknown_write[h] || !HAS_RULE(release_reports_unknown_write));
+       released_activation = activation;
+       has_writer = false;
+       WHEN(HAS_RULE(release_ends_activation), activation = 0);
+       close_connection(h)
+     }
+  fi
 }
 
-active proctype run_environment() {
+inline deliver_write(d, number) {
+  d_step {
+    number < sent_count && sent_version[number] / 8 >= known_generation[d] ->
+    known_generation[d] = sent_version[number] / 8;
+    source = sent_version[number];
+    store_block(d, source, source % 8)
+  }
+}
+
+inline step_network() {
+  if
+  :: deliver_write(0, 0) :: deliver_write(1, 0) :: deliver_write(2, 0)
+  :: deliver_write(0, 1) :: deliver_write(1, 1) :: deliver_write(2, 1)
+  :: deliver_write(0, WRITES) :: deliver_write(1, WRITES) :: deliver_write(2, WRITES)
+  :: d_step {
+       delayed_activation > 0 && IS_ELIGIBLE(delayed_host) && sent_count <= WRITES &&
+           (delayed_activation == activation || !HAS_RULE(claim_checks_activation)) ->
+       commit_host_claim(delayed_host);
+       send_write(generation, delayed_value);
+       delayed_host = 0; delayed_activation = 0; delayed_value = 0
+     }
+  :: d_step {
+       delayed_value > 0 && delayed_activation == 0 && CAN_COMMIT && IS_ELIGIBLE(1) &&
+           sent_count <= WRITES && (last_writer != TOKEN(1) || !HAS_RULE(successor_claims_once)) ->
+       commit_activation();
+       commit_host_claim(1);
+       send_write(generation, delayed_value);
+       delayed_host = 0; delayed_value = 0
+     }
+  :: d_step {
+       released_activation > 0 ->
+       CHECK(no_released_claim, released_activation != activation);
+       WHEN(!HAS_RULE(release_checks_activation), has_writer = false)
+     }
+  fi
+}
+
+#define END_SESSIONS(clears_last_writer, raises_claim) \
+  has_had_fault = true; \
+  RAISE_GENERATION(false); \
+  has_writer = false; \
+  activation = 0; \
+  WHEN(clears_last_writer, last_writer = 0); \
+  WHEN(raises_claim, raise_claim())
+
+inline step_controller() {
+  if
+  :: d_step {
+       EVICTION && !has_had_fault && CAN_COMMIT && last_writer > 0 ->
+       is_evicted[0] = limit[0] > 0; is_evicted[1] = limit[1] > 0;
+       END_SESSIONS(HAS_RULE(eviction_clears_last_writer), HAS_RULE(eviction_raises_claim))
+     }
+  /* The rebuilt record lacks the latest claim. */
+  :: d_step {
+       REBUILD && !has_had_fault && CAN_COMMIT && last_writer > 0 ->
+       last_writer = earlier_writer; last_claim = earlier_claim;
+       END_SESSIONS(HAS_RULE(rebuild_invalidates_tokens), HAS_RULE(rebuild_invalidates_tokens))
+     }
+
+  :: d_step {
+       SWEEP && sweep_generation == 0 && settled_generation < generation ->
+       sweep_generation = generation
+     }
+  :: d_step {
+       sweep_generation > 0 && !is_sweep_complete && stored_version[0] == stored_version[1] &&
+           (ARE_REPLICAS_EQUAL || !HAS_RULE(sweep_all_members)) ->
+       WHEN(HAS_RULE(sweep_fences), fence_replicas(sweep_generation));
+       is_sweep_complete = true
+     }
+  :: d_step {
+       is_sweep_complete ->
+       settled_generation =
+           (HAS_RULE(sweep_commits_start_generation) -> sweep_generation : generation);
+       REPORT_REACHED(settled_generation < generation, overtaken_sweep);
+       sweep_generation = 0; is_sweep_complete = false
+     }
+  fi
+}
+
+inline step_migration() {
+  if
+  :: d_step {
+       MIGRATION && guest_host == 0 && IS_IDLE(0) && limit[1] > 0 && last_writer != TOKEN(1) &&
+           (!has_unacknowledged_write || MIGRATES_AFTER_FAILURE) ->
+       guest_host = 1;
+       cached_value[1] = cached_value[0]
+     }
+  :: d_step {
+       guest_host == 1 && last_writer != TOKEN(1) &&
+           (!has_unacknowledged_write || CANCELS_AFTER_WRITE) ->
+       guest_host = 0;
+       close_connection(1);
+       cached_value[1] = NO_VALUE;
+       REPORT_REACHED(has_claim[0] && own_activation[0] == activation, cancelled_migration)
+     }
+  /* A session that is no part of the migration takes the volume and writes. */
+  :: d_step {
+       MIGRATION && limit[0] > 0 && CAN_COMMIT && write_count < WRITES && sent_count <= WRITES ->
+       commit_activation();
+       COMMIT_CLAIM(THIRD_TOKEN);
+       write_count++;
+       send_write(generation, write_count)
+     }
+  fi
+}
+
+active proctype run_sessions() {
 end:
   do
-  /* `volume fence`, or a displacement, whose write is refused. */
-  :: d_step { owner != 0 && !has_evicted ->
-       has_evicted = true;
-       fenced_owner = owner;
-       owner = 0;
-       former_owner = 0;
-       revision++;
-       WHEN(HAS_RULE(eviction_raises_generation), generation = revision) }
-  /* The owner's other connections defer a pending release arbitrarily. */
-  :: d_step { owner != 0 && owner == former_owner -> owner = 0 }
-  :: d_step { fenced_owner != 0 -> fenced_owner = 0 }
-  SPREAD_STEP(0, 1)
-  SPREAD_STEP(0, 2)
-  SPREAD_STEP(1, 2)
-  VIEW_STEP(0)
-  VIEW_STEP(1)
-  VIEW_STEP(2)
+  :: atomic {
+       if
+       :: step_host(0)
+#if HOSTS > 1
+       :: step_host(1)
+#endif
+       :: step_network()
+       :: step_controller()
+       :: step_migration()
+       fi;
+       d_step { check_state(); skip }
+     }
   od
 }
