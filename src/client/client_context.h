@@ -29,7 +29,7 @@ struct ClientContext {
   bool is_polled;
   bool has_request_deadlines;
   ResolutionTiming resolution_timing;
-  SessionTimeouts session_timeouts;
+  ClientSessionTimeouts session_timeouts;
   RpcClientPool connections;
   ControllerClient controllers;
   ReportProgress reports{controllers};

@@ -105,7 +105,7 @@ struct VolumeClient::State {
   }
 
   Duration choose_lookup_timeout(const std::string& name, const OpenOptions& options) {
-    const SessionTimeouts& timeouts = context.session_timeouts;
+    const ClientSessionTimeouts& timeouts = context.session_timeouts;
     if (!volume_keys.contains(name)) return timeouts.open;
     const OpenedVolume& volume = get_volume(name);
     if (!needs_activation(volume.cached->get_record(), options) || volume.find_session(options)) {

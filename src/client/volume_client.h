@@ -13,7 +13,7 @@
 namespace evac {
 
 /// How long a session waits for controllers and replicas. No safety property depends on them.
-struct SessionTimeouts {
+struct ClientSessionTimeouts {
   /// For each request of an open. An activation can take kReportLifetime.
   Duration open = 10s;
   /// Before an open uses the cached record of its volume.
@@ -37,7 +37,7 @@ struct VolumeClientOptions {
   /// `io_timeout` also limits each read and write as a whole; see RequestDeadlines.
   bool has_request_deadlines = false;
   ResolutionTiming resolution_timing;
-  SessionTimeouts session_timeouts;
+  ClientSessionTimeouts session_timeouts;
 };
 
 struct OpenOptions {

@@ -28,7 +28,7 @@ class VolumeWriter {
   };
 
   VolumeWriter(Session& session, SessionStateMachine& state, CachedVolume& volume,
-               const SessionTimeouts& timeouts)
+               const ClientSessionTimeouts& timeouts)
       : session_(session),
         state_(state),
         volume_(volume),
@@ -120,7 +120,7 @@ class VolumeWriter {
   SessionStateMachine& state_;
   const CachedVolume& volume_;
   BlockRegister& blocks_;
-  const SessionTimeouts& timeouts_;
+  const ClientSessionTimeouts& timeouts_;
 
   uint64_t write_count_ = 0;
   /// The blocks whose latest sent write has an unknown outcome, each with its generation.
