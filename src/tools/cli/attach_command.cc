@@ -238,8 +238,7 @@ Result<void> check_release(Invocation& invocation, const std::string& name,
   const auto lookup = ClusterSession(*config).call_controller(nbd::make_lookup_request(name));
   if (!lookup && is_transient(lookup.error().code)) return std::unexpected(lookup.error());
   if (!lookup || !nbd::check_device_volume(backend, *lookup) ||
-      lookup->volume.owner != lookup->client_name || !lookup->volume.has_owner() ||
-      is_release_pending(lookup->volume)) {
+      lookup->volume.owner != lookup->client_name || !lookup->volume.has_owner()) {
     return {};
   }
   return make_error(ErrorCode::conflict,
