@@ -5,7 +5,7 @@
 namespace evac {
 
 /// What one VolumeClient knows about a volume. It outlives the volume's sessions, so that a later
-/// open needs no controller.
+/// open can read without a controller.
 class CachedVolume {
  public:
   class Observer : public ListHook {
@@ -35,19 +35,10 @@ class CachedVolume {
     record_.size_bytes = std::max(record_.size_bytes, size_bytes);
   }
 
-  /// Records that a session of this client has ended, and that none of its writes is in progress or
-  /// has an unknown outcome.
-  void record_completed_activation(Uuid activation_id) { completed_activation_id_ = activation_id; }
-  /// True if a write of the record's generation can still change a block.
-  bool has_writer() const {
-    return record_.sessions.writer && !has_activation(record_, completed_activation_id_);
-  }
-
  private:
   VolumeRecord record_;
   Revision revision_ = Revision::none;
   BlockRegister blocks_;
-  Uuid completed_activation_id_;
   IntrusiveList<Observer> observers_;
 };
 

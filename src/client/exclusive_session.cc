@@ -50,8 +50,7 @@ Task<Result<void>> ExclusiveSession::run_open(TimePoint deadline) {
 }
 
 void ExclusiveSession::open_without_controllers() {
-  if (state_.get_state() != State::opening) return;
-  state_.defer_activation(get_record(), get_volume().has_writer());
+  if (state_.get_state() == State::opening) state_.abandon_activation(get_record());
 }
 
 Task<Result<void>> ExclusiveSession::request_activation(TimePoint deadline) {
@@ -204,9 +203,6 @@ Task<void> ExclusiveSession::complete_session() {
   co_await writer_.wait_until_idle();
   const ReleaseVolumeRequest request{make_header(state_.get_activation_id()),
                                      writer_.has_unfenced_write()};
-  if (!request.has_unknown_write && has_activation(get_record(), state_.get_activation_id())) {
-    get_volume().record_completed_activation(state_.get_activation_id());
-  }
   while (is_releasing_) {
     const Result<SessionResponse> response = co_await get_context().controllers.call(request);
     if (response) get_volume().update_record(response->volume, response->revision);

@@ -16,7 +16,7 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   /// Fences the former writer. This or the next must succeed before a connection's first request.
   /// Neither has an effect on a session that is open already.
   Task<Result<void>> open_session(Duration timeout);
-  /// Precondition: the options have no token.
+  /// Makes the session a reader. Precondition: the options have no token.
   void open_without_controllers();
 
   bool accepts_connections() const override;

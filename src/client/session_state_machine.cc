@@ -15,6 +15,7 @@ bool is_valid_transition(SessionStateMachine::State from, SessionStateMachine::S
     case writing:
       return from == standby || from == active;
     case inactive:
+      return from == standby || from == active || from == writing;
     case refused:
     case disconnected:
       return from < refused;
@@ -51,7 +52,10 @@ bool SessionStateMachine::needs_release(const VolumeRecord& volume) const {
 ReadView SessionStateMachine::make_read_view(const VolumeRecord& volume,
                                              std::optional<Version> unacknowledged_version) const {
   EVAC_CHECK(state_ != State::opening);
-  if (has_ended()) return ReadView::make_for_reader(volume.generation, volume.settled_generation);
+  // An eligible token can write through a later connection, and keeps what this one has read.
+  if (has_ended() && !is_eligible(volume, token_)) {
+    return ReadView::make_for_reader(volume.generation, volume.settled_generation);
+  }
   if (unacknowledged_version && (state_ == State::active || state_ == State::writing)) {
     return ReadView::make_for_session(generation_, volume.settled_generation,
                                       activation_generation_, *unacknowledged_version);
@@ -83,17 +87,12 @@ void SessionStateMachine::complete_activation(Uuid activation_id, const SessionR
   enter_state(is_standby ? State::standby : State::active);
 }
 
-void SessionStateMachine::defer_activation(const VolumeRecord& volume, bool has_writer) {
+void SessionStateMachine::abandon_activation(const VolumeRecord& volume) {
   EVAC_CHECK(state_ == State::opening && token_.limit == Generation::none);
-  if (has_writer || std::ranges::count(volume.fenced_owners, client_name_) > 0) {
-    return refuse_session(fmt::format(
-        "write refused: this connection to volume '{}' was opened without a controller, while the "
-        "volume had a writer or {} was fenced; reconnect to write",
-        volume.name, client_name_));
-  }
-  // Any later claim makes the token ineligible, so its reads are valid if it ever activates.
-  token_.limit = volume.sessions.last_claim;
-  enter_state(State::inactive);
+  refuse_session(fmt::format(
+      "write refused: this connection to volume '{}' was opened without a controller; reconnect "
+      "to write",
+      volume.name));
 }
 
 void SessionStateMachine::start_claim() {

@@ -64,9 +64,8 @@ class SessionStateMachine {
   /// Returns whether the session may send an activation, and otherwise disconnects it.
   bool start_activation();
   void complete_activation(Uuid activation_id, const SessionResponse& response);
-  /// Completes an open without controllers, at the cached `volume`. `has_writer` is true unless
-  /// every writer of `volume` is known to have ended.
-  void defer_activation(const VolumeRecord& volume, bool has_writer);
+  /// Completes an open that no controller has answered. The session only reads `volume`.
+  void abandon_activation(const VolumeRecord& volume);
   void start_claim();
   void complete_claim(const SessionResponse& response);
   /// `volume` is at least as new as every response so far.

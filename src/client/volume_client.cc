@@ -111,8 +111,7 @@ struct VolumeClient::State {
     if (!needs_activation(volume.cached->get_record(), options) || volume.find_session(options)) {
       return timeouts.cached_open;
     }
-    if (options.token.id != TokenId::none) return timeouts.open;
-    return volume.cached->has_writer() ? timeouts.cached_open_beside_writer : timeouts.cached_open;
+    return options.token.id == TokenId::none ? timeouts.cached_writable_open : timeouts.open;
   }
 
   std::shared_ptr<VolumeSession> find_or_create_session(OpenedVolume& volume,

@@ -18,8 +18,8 @@ struct ClientSessionTimeouts {
   Duration open = 10s;
   /// Before an open uses the cached record of its volume.
   Duration cached_open = 1s;
-  /// The same if that record has a writer, so that the connection could then only read.
-  Duration cached_open_beside_writer = 5s;
+  /// The same if the open starts a writable session, which can then only read.
+  Duration cached_writable_open = 5s;
   /// Before a close leaves its release to a background task.
   Duration release = 2s;
   /// Before a write that cannot succeed is refused without a controller's response.
