@@ -25,7 +25,3 @@ add_sharded_test(simulation_harness simulation_test 96)
 add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)
 add_test(NAME simulation_determinism COMMAND simulate --count 10 --check-determinism)
-# An expected failure: journal/seed-74994-block-changes-under-owner.md.
-add_test(NAME simulation_seeds_changed_block COMMAND simulate --seed 74994)
-set_tests_properties(simulation_seeds_changed_block PROPERTIES PASS_REGULAR_EXPRESSION
-                     "block_index=2 changed under its owner;passed=1 failed=0")

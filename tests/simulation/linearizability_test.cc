@@ -70,10 +70,8 @@ TEST(LinearizabilityTest, RejectsLostPartialWriteAndTornWrite) {
 }
 
 TEST(LinearizabilityTest, RejectsFailedWriteThatReplacesALaterOne) {
-  std::vector history = {make_failed_write(1, 1, 2), make_write(2, 3, 4), make_read(2, 5, 6),
+  const std::vector history = {make_failed_write(1, 1, 2), make_write(2, 3, 4), make_read(2, 5, 6),
                          make_read(1, 7, 8)};
-  EXPECT_FALSE(is_linearizable(history));
-  for (Operation& operation : history) operation.attachment = Attachment{};
   EXPECT_FALSE(is_linearizable(history));
 }
 

@@ -5,71 +5,154 @@
 namespace evac::simulation::ownership_monitor_test {
 namespace {
 
-/// One connection of the host "owner", which has opened the volume but not yet written.
+using Connection = OwnershipMonitor::Connection;
+
+/// One block of a volume that the host "owner" owns.
 class OwnershipMonitorTest : public testing::Test {
  protected:
   OwnershipMonitorTest() {
-    VolumeRecord volume{.id = connection_.volume, .name = "volume", .size_bytes = kBlockSize};
-    volume.generation = kGeneration;
-    volume.owner = connection_.host;
     EVAC_CHECK(
         map_.apply(encode_record(kClusterKey, ClusterRecord{.extent_blocks = 1}), Revision{1})
             .has_value());
-    EVAC_CHECK(
-        map_.apply(encode_record(make_volume_key(volume.id), volume), Revision{2}).has_value());
-    monitor_.observe_commit();
+    commit_volume();
   }
 
-  void take_ownership() {
-    connection_.generation = kGeneration;
-    connection_.owner_time = time_ += 1s;
+  void commit_volume() {
+    const Revision revision{std::to_underlying(map_.get_revision()) + 1};
+    EVAC_CHECK(map_.apply(encode_record(make_volume_key(volume.id), volume), revision).has_value());
+    monitor.observe_commit();
   }
 
-  void add_pending_write(const std::string& host, WriteId id) {
-    history_.push_back(
-        {.is_write = true, .value = {id, id, id, id}, .attachment = {{.host = host}}});
+  Connection& open_session(std::string host = "owner") {
+    return connect_cache(monitor.add_cache(volume.id), {TokenId{1}}, std::move(host));
   }
 
-  bool accepts_read(WriteId id) {
-    const Operation read{.value = {id, id, id, id},
-                         .start = time_ += 1s,
-                         .attachment = {{.host = connection_.host}}};
-    monitor_.check_operation(connection_, {}, read, history_);
+  Connection& connect_cache(OwnershipMonitor::Cache& cache, SessionToken token = {TokenId{1}},
+                            std::string host = "owner") {
+    Connection& connection = monitor.add_connection(
+        cache, std::move(host), std::move(token), monitor.get_state_index(volume.id), volume.generation);
+    cache.connection_number = connection.number;
+    return connection;
+  }
+
+  Operation& add_write(const Connection& connection, WriteId id) {
+    return history_.emplace_back(make_operation(connection, true, id));
+  }
+
+  void check_read(Connection& connection, WriteId id) {
+    monitor.check_operation(connection, {}, make_operation(connection, false, id), history_);
+  }
+
+  bool accepts_write(Connection& connection) {
+    monitor.check_operation(connection, {}, make_operation(connection, true, 99), history_);
     return !simulator_.get_failure();
   }
 
  private:
-  static constexpr Generation kGeneration{2};
+  Operation make_operation(const Connection& connection, bool is_write, WriteId id) {
+    return {.is_write = is_write,
+            .value = {id, id, id, id},
+            .start = time_ += 1s,
+            .end = time_ += 1s,
+            .connection_number = connection.number};
+  }
 
   Simulator simulator_{1};
   MapState map_;
-  CopyMonitor copies_{simulator_, map_};
-  OwnershipMonitor monitor_{simulator_, map_, copies_};
-  OwnershipMonitor::Connection connection_{VolumeId{1}, "owner"};
   std::deque<Operation> history_;
   Duration time_{};
+
+ protected:
+  VolumeRecord volume{.id = VolumeId{1}, .name = "volume", .size_bytes = kBlockSize, .owner = "owner"};
+  OwnershipMonitor monitor{simulator_, map_};
 };
 
-TEST_F(OwnershipMonitorTest, RejectsZerosOfAnotherHost) {
-  take_ownership();
-  add_pending_write("other", 0);
-  EXPECT_TRUE(accepts_read(1));
-  EXPECT_FALSE(accepts_read(0));
+TEST_F(OwnershipMonitorTest, RejectsWriteOfAnotherHost) {
+  Connection& connection = open_session("other");
+  EXPECT_FALSE(accepts_write(connection));
 }
 
-TEST_F(OwnershipMonitorTest, AcceptsZerosOfTheOwner) {
-  take_ownership();
-  add_pending_write("owner", 0);
-  EXPECT_TRUE(accepts_read(1));
-  EXPECT_TRUE(accepts_read(0));
+TEST_F(OwnershipMonitorTest, RejectsWriteAfterAFence) {
+  Connection& connection = open_session();
+  monitor.record_fence(volume.id, volume.generation);
+  EXPECT_FALSE(accepts_write(connection));
 }
 
-TEST_F(OwnershipMonitorTest, RejectsChangeSinceAReadBeforeTheFirstWrite) {
-  add_pending_write("other", 2);
-  EXPECT_TRUE(accepts_read(1));
-  EXPECT_TRUE(accepts_read(2));
-  take_ownership();
-  EXPECT_FALSE(accepts_read(2));
+TEST_F(OwnershipMonitorTest, RejectsAlternatingSessionsOfOneHost) {
+  Connection& first = open_session();
+  Connection& second = open_session();
+  EXPECT_TRUE(accepts_write(first));
+  EXPECT_TRUE(accepts_write(second));
+  EXPECT_FALSE(accepts_write(first));
+}
+
+TEST_F(OwnershipMonitorTest, RejectsWriteOfAReplacedConnection) {
+  Connection& first = open_session();
+  EXPECT_TRUE(accepts_write(connect_cache(first.cache)));
+  EXPECT_FALSE(accepts_write(first));
+}
+
+TEST_F(OwnershipMonitorTest, RejectsWriteAfterZerosOfAnotherSession) {
+  add_write(open_session(), 0).end = Duration::max();
+  Connection& connection = open_session();
+  check_read(connection, 1);
+  check_read(connection, 0);
+  EXPECT_FALSE(accepts_write(connection));
+}
+
+TEST_F(OwnershipMonitorTest, AcceptsChangeByAWriteInProgress) {
+  Connection& connection = open_session();
+  add_write(connection, 0).end = Duration::max();
+  check_read(connection, 1);
+  check_read(connection, 0);
+  EXPECT_TRUE(accepts_write(connection));
+}
+
+TEST_F(OwnershipMonitorTest, RejectsChangeByAWriteThatFailedBeforeTheRead) {
+  Connection& connection = open_session();
+  add_write(connection, 2);
+  check_read(connection, 1);
+  check_read(connection, 2);
+  EXPECT_FALSE(accepts_write(connection));
+}
+
+TEST_F(OwnershipMonitorTest, RejectsChangeByAWriteOfAnEarlierConnection) {
+  Connection& first = open_session();
+  add_write(first, 2).end = Duration::max();
+  Connection& second = connect_cache(first.cache);
+  check_read(second, 1);
+  check_read(second, 2);
+  EXPECT_FALSE(accepts_write(second));
+}
+
+TEST_F(OwnershipMonitorTest, AcceptsFailedWriteOfTheSourceUntilTheDestinationWrites) {
+  Connection& source = open_session();
+  add_write(source, 2);
+  Connection& destination = connect_cache(source.cache, {TokenId{2}, {}, {TokenId{1}}});
+  check_read(destination, 1);
+  check_read(destination, 2);
+  EXPECT_TRUE(accepts_write(destination));
+  check_read(destination, 2);
+  EXPECT_FALSE(accepts_write(destination));
+}
+
+TEST_F(OwnershipMonitorTest, IgnoresReadsOfAClosedConnection) {
+  add_write(open_session(), 2).end = Duration::max();
+  Connection& closed = open_session();
+  closed.cache.connection_number = 0;
+  check_read(closed, 1);
+  check_read(closed, 2);
+  EXPECT_TRUE(accepts_write(connect_cache(closed.cache)));
+}
+
+TEST_F(OwnershipMonitorTest, AcceptsRefusalAfterAClaimButNotAfterANewGeneration) {
+  const Connection& connection = open_session();
+  volume.generation = Generation{5};
+  commit_volume();
+  EXPECT_FALSE(monitor.can_be_refused(connection));
+  volume.sessions.last_claim = Generation{6};
+  commit_volume();
+  EXPECT_TRUE(monitor.can_be_refused(connection));
 }
 
 }  // namespace

@@ -405,7 +405,7 @@ TEST_F(RollbackTest, MissedFenceIsMergedAfterARolledBackMapHasRewrittenTheRecord
     VolumeRecord volume = *load_map().find_volume(id);
     VolumeRecord fenced = volume;
     fenced.owner = "other-host";
-    evict_owner(fenced, database.get_revision());
+    apply_ownership_event(fenced, EvictEvent{}, database.get_revision());
     EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), fenced)));
     co_await sleep_for(2s);
     stop_running_servers();
@@ -427,7 +427,7 @@ TEST_F(RollbackTest, OutdatedCopyDoesNotRestoreALiftedFence) {
     co_await sleep_for(2s);
     VolumeRecord volume = *load_map().find_volume(id);
     volume.owner = "other-host";
-    evict_owner(volume, database.get_revision());
+    apply_ownership_event(volume, EvictEvent{}, database.get_revision());
     EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
     co_await sleep_for(2s);
     list_members({id, 0})[0]->stop_process(StopKind::kill);

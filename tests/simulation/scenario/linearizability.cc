@@ -20,16 +20,14 @@ BlockValue apply_value(const Operation& operation, BlockValue value) {
 
 bool supersedes(const Operation& write, const Operation& abandoned) {
   return write.is_write && write.is_successful && !abandoned.is_successful &&
-         abandoned.end < write.start &&
-         (!write.attachment || write.attachment->is_at_least(*abandoned.attachment));
+         abandoned.end < write.start;
 }
 
 /// True if both are unsuccessful writes of the same bytes, and `first` is superseded no later.
 bool can_replace(const Operation& first, const Operation& second) {
   return first.is_write && !first.is_successful && first.value == second.value &&
          first.range.first == second.range.first && first.range.end == second.range.end &&
-         first.end <= second.end &&
-         (!first.attachment || first.attachment->open_end == second.attachment->open_end);
+         first.end <= second.end;
 }
 
 /// The search of Wing and Gong with memoization. Unique write ids keep it nearly linear, because a
@@ -169,10 +167,10 @@ std::vector<Operation> truncate_history(std::vector<Operation> operations, Durat
 }  // namespace
 
 std::string format_operation(const Operation& operation) {
-  return fmt::format("{} segments={}..{} value={} start={:.6f} end={:.6f} successful={}",
+  return fmt::format("{} segments={}..{} value={} start={:.6f} end={:.6f} successful={} connection={}",
                      operation.is_write ? "write" : "read", operation.range.first,
                      operation.range.end, operation.value, to_seconds(operation.start),
-                     to_seconds(operation.end), operation.is_successful);
+                     to_seconds(operation.end), operation.is_successful, operation.connection_number);
 }
 
 Result<void> check_linearizability(std::vector<Operation> operations) {

@@ -1,135 +1,183 @@
 #include "simulation/scenario/ownership_monitor.h"
 
+#include <ranges>
+
 namespace evac::simulation {
+namespace {
+
+void ban_writes(OwnershipMonitor::WriteBan& ban, Duration time, std::string cause) {
+  if (time < ban.time) ban = {time, std::move(cause)};
+}
+
+Uuid get_activation_id(const VolumeRecord& volume) {
+  return volume.sessions.activation ? volume.sessions.activation->id : Uuid();
+}
+
+}  // namespace
 
 void OwnershipMonitor::observe_commit() {
+  const auto get_key = [](const VolumeRecord& volume) {
+    return std::tie(volume.owner, volume.fenced_owners, volume.generation,
+                    volume.sessions.last_claim);
+  };
   for (const auto& [id, volume] : map_.get_volumes()) {
     std::vector<State>& states = states_[id];
-    if (states.empty() || states.back().owner != volume.owner ||
-        states.back().generation != volume.generation) {
-      states.push_back({volume.owner, volume.generation, simulator_.get_elapsed()});
+    if (states.empty() || get_key(states.back().record) != get_key(volume) ||
+        get_activation_id(states.back().record) != get_activation_id(volume)) {
+      states.push_back({volume});
     }
   }
 }
 
-void OwnershipMonitor::record_open_start(Connection& connection) const {
-  connection.observed_generation = states_.at(connection.volume).back().generation;
+OwnershipMonitor::Cache& OwnershipMonitor::add_cache(VolumeId volume) {
+  return caches_.emplace_back(volume, get_state_index(volume));
 }
 
-void OwnershipMonitor::record_open(Connection& connection, const VolumeRecord& record) const {
-  connection.open_index = states_.at(connection.volume).size() - 1;
-  connection.observed_generation = std::min(connection.observed_generation, record.generation);
-  const auto excludes_host = [&](const VolumeRecord& volume) {
-    return (volume.has_owner() && volume.owner != connection.host) ||
-           std::ranges::count(volume.fenced_owners, connection.host) > 0;
-  };
-  const VolumeRecord* latest = map_.find_volume(connection.volume);
-  connection.is_excluded = excludes_host(record) || (latest != nullptr && excludes_host(*latest));
+OwnershipMonitor::Connection& OwnershipMonitor::add_connection(Cache& cache, std::string host,
+                                                               SessionToken token,
+                                                               size_t first_state_index,
+                                                               Generation generation) {
+  const std::vector<State>& states = states_.at(cache.volume);
+  if (!cache.last_state_index) cache.last_state_index = states.size() - 1;
+  while (is_shared(cache.volume) &&
+         states[cache.first_state_index].record.generation > generation) {
+    --cache.first_state_index;
+  }
+  const bool is_standby = !token.predecessors.empty() &&
+                          states[first_state_index].record.sessions.last_writer != token.id;
+  return connections_.emplace_back(connections_.size() + 1, cache, std::move(host),
+                                   std::move(token), first_state_index, is_standby);
 }
 
 void OwnershipMonitor::record_fence(VolumeId volume, Generation generation) {
   for (State& state : states_.at(volume)) {
-    if (state.generation > generation) break;
+    if (state.record.generation > generation) break;
     state.fence_time = std::min(state.fence_time, simulator_.get_elapsed());
   }
 }
 
-bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
-  const Generation latest = states_.at(connection.volume).back().generation;
-  if (connection.generation != Generation::none) return latest > connection.generation;
-  return connection.is_excluded || latest > connection.observed_generation;
+Duration OwnershipMonitor::get_fence_time(const Cache& cache) const {
+  return states_.at(cache.volume)[cache.last_state_index.value()].fence_time;
 }
 
-bool OwnershipMonitor::has_fence_returned(const Connection& connection, bool is_shared,
-                                          Duration start_time) const {
-  const auto is_fenced = [&](const State& state) {
-    return state.fence_time >= start_time && state.fence_time != Duration::max();
-  };
-  const std::vector<State>& states = states_.at(connection.volume);
-  if (is_shared) return is_fenced(states[connection.open_index]);
-  return connection.generation != Generation::none &&
-         std::ranges::any_of(states, [&](const State& state) {
-           return state.generation == connection.generation && is_fenced(state);
-         });
+bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
+  const Cache& cache = connection.cache;
+  const std::vector<State>& states = states_.at(cache.volume);
+  if (is_shared(cache.volume)) {
+    return states.back().record.generation > states[cache.first_state_index].record.generation;
+  }
+  for (size_t index = states.size(); index-- > cache.first_state_index;) {
+    const VolumeRecord& volume = states[index].record;
+    const SessionState& sessions = volume.sessions;
+    if (std::ranges::count(volume.fenced_owners, connection.host) > 0) return true;
+    if (sessions.last_writer == connection.token.id ||
+        std::ranges::count(connection.token.predecessors, sessions.last_writer) > 0) {
+      // A claim of the cache shows that it was valid until then.
+      if (sessions.writer) return false;
+      continue;
+    }
+    if (sessions.writer || (volume.has_owner() && volume.owner != connection.host)) return true;
+    if (index > cache.first_state_index &&
+        sessions.last_claim != states[index - 1].record.sessions.last_claim) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool OwnershipMonitor::can_be_disconnected(const Connection& connection) const {
+  const std::vector<State>& states = states_.at(connection.cache.volume);
+  size_t change_count = 0;
+  for (size_t index = connection.first_state_index + 1; index < states.size(); ++index) {
+    if (get_activation_id(states[index].record) != get_activation_id(states[index - 1].record)) {
+      ++change_count;
+    }
+  }
+  return change_count > (connection.is_standby ? 0 : 1);
+}
+
+bool OwnershipMonitor::has_fence_returned(const Connection& connection, Duration start_time) const {
+  const Duration fence_time = get_fence_time(connection.cache);
+  return fence_time >= start_time && fence_time != Duration::max() &&
+         (is_shared(connection.cache.volume) || connection.first_write_end != Duration::max());
 }
 
 void OwnershipMonitor::check_operation(Connection& connection, BlockAddress address,
-                                       Operation operation, const std::deque<Operation>& history) {
-  operation.end = simulator_.get_elapsed();
-  operation.is_write ? check_write(connection, address, operation)
-                     : check_read(connection, address, operation, history);
+                                       const Operation& operation,
+                                       const std::deque<Operation>& history) {
+  Cache& cache = connection.cache;
+  if (operation.is_write) check_write(connection, operation);
+  if (is_shared(cache.volume) || cache.connection_number != connection.number) return;
+  if (!operation.is_write) check_read(cache, address, operation, history);
+  cache.operations[address].push_back(operation);
 }
 
-void OwnershipMonitor::check_write(Connection& connection, BlockAddress address,
-                                   const Operation& write) {
-  const std::vector<State>& states = states_.at(connection.volume);
-  const bool is_shared = !write.attachment;
-  // The latest state in which the write can have been made. An open without controllers can show
-  // an earlier state than that of the map.
-  std::optional<size_t> latest_index;
-  for (size_t index = 0; index < (is_shared ? connection.open_index + 1 : states.size()); ++index) {
-    const std::string& owner = states[index].owner;
-    if (is_shared || owner == connection.host) {
-      latest_index = index;
-    } else if (!owner.empty() && index >= connection.open_index) {
-      break;
+void OwnershipMonitor::check_write(Connection& connection, const Operation& write) {
+  Cache& cache = connection.cache;
+  const auto report_write = [&](std::string_view cause) {
+    simulator_.report_failure(fmt::format("host={} wrote volume={} although {}: {}",
+                                          connection.host, cache.volume, cause,
+                                          format_operation(write)));
+  };
+  if (get_fence_time(cache) < write.start) return report_write("it is fenced");
+  if (is_shared(cache.volume)) return;
+  if (std::ranges::none_of(
+          states_.at(cache.volume) | std::views::drop(connection.first_state_index),
+          [&](const State& state) { return state.record.owner == connection.host; })) {
+    return report_write("it is not the owner");
+  }
+  for (const WriteBan* ban : {&cache.ban, &connection.ban}) {
+    if (ban->time < write.start) return report_write(ban->cause);
+  }
+  cache.first_write_end = std::min(cache.first_write_end, write.end);
+  connection.first_write_end = std::min(connection.first_write_end, write.end);
+  ban_other_writers(connection, write);
+}
+
+void OwnershipMonitor::ban_other_writers(const Connection& writer, const Operation& write) {
+  for (Connection& other : connections_) {
+    if (other.cache.volume != writer.cache.volume) continue;
+    if (&other.cache == &writer.cache) {
+      if (other.number >= writer.number) continue;
+      ban_writes(other.ban, write.end, "a later connection of its session has written");
+    } else if (other.cache.first_write_end < write.start) {
+      ban_writes(other.cache.ban, write.end, "another session has written");
     }
   }
-  if (!latest_index || states[*latest_index].fence_time < write.start) {
-    return simulator_.report_failure(
-        fmt::format("host={} wrote volume={} although it is fenced or not the owner: {}",
-                    connection.host, connection.volume, format_operation(write)));
-  }
-  const std::optional<Version> version = copies_.find_first_version(address, write.value[0]);
-  if (!is_shared && version && connection.generation == Generation::none) {
-    connection.generation = Generation{version->major};
-    connection.owner_time = write.end;
-  }
 }
 
-void OwnershipMonitor::check_read(Connection& connection, BlockAddress address,
-                                  const Operation& read, const std::deque<Operation>& history) {
-  std::vector<Operation>& reads = connection.reads[address];
-  reads.push_back(read);
-  if (!read.attachment || read.start < connection.owner_time ||
-      connection.generation != states_.at(connection.volume).back().generation) {
-    return;
-  }
-  for (const Operation& earlier : reads) {
+void OwnershipMonitor::check_read(Cache& cache, BlockAddress address, const Operation& read,
+                                  const std::deque<Operation>& history) {
+  if (cache.ban.time != Duration::max()) return;
+  for (const Operation& earlier : cache.operations[address]) {
     if (earlier.end >= read.start) continue;
     const size_t end = std::min(read.range.end, earlier.range.end);
     for (size_t segment = std::max(read.range.first, earlier.range.first); segment < end;
          ++segment) {
       const auto is_cause = [&](const Operation& write) {
         return write.is_write && write.range.first <= segment && segment < write.range.end &&
-               write.value[segment] == read.value[segment] &&
-               is_permitted_change(connection, address, earlier, write);
+               write.value[segment] == read.value[segment] && is_permitted_change(earlier, write);
       };
       if (read.value[segment] == earlier.value[segment] || std::ranges::any_of(history, is_cause)) {
         continue;
       }
-      return simulator_.report_failure(fmt::format(
-          "extent={} block_index={} changed under its owner: {} after {}", address.extent,
-          address.index, format_operation(read), format_operation(earlier)));
+      return ban_writes(
+          cache.ban, read.end,
+          fmt::format("extent={} block_index={} changed under its session: {} after {}",
+                      address.extent, address.index, format_operation(read),
+                      format_operation(earlier)));
     }
   }
 }
 
-bool OwnershipMonitor::is_permitted_change(const Connection& connection, BlockAddress address,
-                                           const Operation& earlier, const Operation& write) const {
-  if (write.attachment->host != connection.host ||
-      (write.is_successful && write.end < earlier.start)) {
-    return false;
-  }
-  if (earlier.start < connection.owner_time) return true;
-  if (const std::optional<Version> version = copies_.find_first_version(address, write.value[0])) {
-    return Generation{version->major} == connection.generation;
-  }
-  // Zeros identify no version. A trim can have the generation if its client and its time match.
-  const auto state =
-      std::ranges::find(states_.at(connection.volume), connection.generation, &State::generation);
-  return write.attachment->open_start == earlier.attachment->open_start &&
-         write.end >= state->start_time;
+bool OwnershipMonitor::is_permitted_change(const Operation& earlier, const Operation& write) const {
+  const Connection& reader = connections_[earlier.connection_number - 1];
+  const Connection& writer = connections_[write.connection_number - 1];
+  if (&writer.cache != &reader.cache) return false;
+  if (writer.number >= reader.number) return write.end >= earlier.start;
+  // Before its claim, the destination of a migration fences no unanswered write of its own guest.
+  return reader.is_standby && earlier.start < reader.first_write_end &&
+         (!write.is_successful || write.end >= earlier.start);
 }
 
 }  // namespace evac::simulation

@@ -177,6 +177,7 @@ ScenarioResult run_scenario(uint64_t seed, bool keeps_long_requests) {
           .request_count = testbed.workload.get_successful_count(),
           .cutover_count = cutover_count,
           .floor_count = testbed.monitor.get_floor_count(),
+          .migration_count = testbed.workload.get_migration_count(),
           .virtual_milliseconds = static_cast<uint64_t>(simulator.get_elapsed() / 1ms)};
 }
 

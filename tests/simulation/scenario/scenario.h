@@ -13,6 +13,7 @@ struct ScenarioResult {
   uint64_t request_count = 0;
   uint64_t cutover_count = 0;
   uint64_t floor_count = 0;
+  uint64_t migration_count = 0;
   uint64_t virtual_milliseconds = 0;
 };
 

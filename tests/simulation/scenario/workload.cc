@@ -1,25 +1,8 @@
 #include "simulation/scenario/workload.h"
 
-#include <ranges>
-
-#include "client/volume_handle.h"
-#include "protocol/client_messages.h"
+#include "map/volume_layout.h"
 
 namespace evac::simulation {
-
-/// One opening of a volume by one client.
-struct Workload::Session {
-  TestVolume& volume;
-  /// `open_start` stays that of the client's first opening, whose generation later ones may share.
-  Attachment attachment;
-  OwnershipMonitor::Connection connection;
-  std::shared_ptr<Volume> handle;
-  bool has_written = false;
-  bool is_fenced = false;
-  /// A write of the connection's writer was refused.
-  bool is_writer_refused = false;
-  bool is_closed = false;
-};
 
 /// Covers consecutive blocks, from the segment `first_segment` of the first to the one before
 /// `end_segment` of the last.
@@ -45,10 +28,12 @@ Task<void> Workload::run_client(Network& network, size_t client_index) {
   VolumeClient client(network, {.controllers = controllers_,
                                 .io_timeout = plan_.io_timeout,
                                 .resolution_timing = plan_.layout.resolution_timing});
+  // Two clients are gateways of one host.
+  const std::string host = fmt::format("host-{}", (client_index + host_offset_) / 2);
   TaskScope sessions;
   for (size_t session_count = 0; !is_stopping_; co_await wait_for_burst(simulator_, plan_)) {
     for (; session_count < volumes_.size(); ++session_count) {
-      sessions.spawn(run_session(client, volumes_[session_count], client_index));
+      sessions.spawn(run_sessions({client, volumes_[session_count], client_index, host}));
     }
   }
   co_await sessions.join();
@@ -57,68 +42,6 @@ Task<void> Workload::run_client(Network& network, size_t client_index) {
 bool Workload::try_stopping() {
   is_stopping_ = true;
   return active_count_ == 0;
-}
-
-Task<void> Workload::run_session(VolumeClient& client, TestVolume& volume, size_t client_index) {
-  const Duration start = simulator_.get_elapsed();
-  // Two clients are gateways of one host.
-  const std::string host = fmt::format("host-{}", (client_index + host_offset_) / 2);
-  Random& random = simulator_.get_random();
-  std::shared_ptr<Session> session;
-  TaskScope workers;
-  for (; !is_stopping_ && !volume.is_deleted; co_await wait_for_burst(simulator_, plan_)) {
-    const bool is_writer = volume.record.is_shared || volume.writer_index == client_index;
-    if (session && !session->is_closed) {
-      if (session->has_written && random.draw_bool(is_writer ? 0.03 : 0.3)) {
-        session->is_closed = true;
-        co_await session->handle->close();
-      } else if (volume.record.is_shared && !is_success_required_ && random.draw_bool(0.01)) {
-        std::ignore = co_await transfer_ownership(client, volume.record.id, host);
-        continue;
-      } else if (!session->is_fenced || !is_writer) {
-        continue;
-      } else if (!volume.record.is_shared) {
-        std::ignore = co_await transfer_ownership(client, volume.record.id, host);
-      }
-    }
-    auto opened = std::make_shared<Session>(volume, Attachment{.open_start = start},
-                                            OwnershipMonitor::Connection{volume.record.id, host});
-    if (!co_await open_session(client, *opened)) continue;
-    if (std::exchange(session, std::move(opened))) continue;
-    for (size_t index = 0; index < plan_.workers_per_volume; ++index) {
-      workers.spawn(run_worker(session, client_index));
-    }
-  }
-  co_await workers.join();
-}
-
-Task<Result<void>> Workload::transfer_ownership(VolumeClient& client, VolumeId id,
-                                                std::string host) {
-  ControllerClient& controllers = client.get_controllers();
-  const auto listing = EVAC_CO_TRY(co_await controllers.call(ListVolumesRequest{}, 2s));
-  const auto volume = std::ranges::find(listing.volumes, id, &VolumeRecord::id);
-  if (volume == listing.volumes.end()) co_return {};
-  if (std::ranges::count(volume->fenced_owners, host) > 0) {
-    EVAC_CO_TRY(co_await controllers.call(UnfenceVolumeRequest{id, host}, 2s));
-  }
-  if (volume->owner == host) co_return {};
-  const auto response = EVAC_CO_TRY(
-      co_await controllers.call(FenceVolumeRequest{id, listing.revision, volume->owner}, 2s));
-  if (response.unreachable_servers.empty() && (volume->is_shared || volume->has_owner())) {
-    ownership_.record_fence(id, volume->generation);
-  }
-  co_return {};
-}
-
-Task<Result<void>> Workload::open_session(VolumeClient& client, Session& session) {
-  ownership_.record_open_start(session.connection);
-  session.handle = EVAC_CO_TRY(
-      co_await client.open_volume(session.volume.record.name, {{.host = session.connection.host}}));
-  ownership_.record_open(session.connection,
-                         dynamic_cast<VolumeHandle&>(*session.handle).get_record());
-  session.attachment.open_end = simulator_.get_elapsed();
-  session.attachment.host = session.connection.host;
-  co_return {};
 }
 
 Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
@@ -137,7 +60,7 @@ Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
       continue;
     }
     const bool may_write =
-        !session->is_closed && (volume.record.is_shared || volume.writer_index == client_index ||
+        session->may_write() && (volume.record.is_shared || volume.writer_index == client_index ||
                                 (session->has_written && !session->is_fenced));
     Task<Result<void>> request = execute_request(
         *session, draw_request(volume, may_write && random.draw_bool(plan_.write_probability)));
@@ -181,23 +104,25 @@ Workload::Request Workload::draw_request(const TestVolume& volume, bool is_write
 }
 
 Task<Result<void>> Workload::execute_request(Session& session, Request request) {
-  if (request.is_write && session.is_closed) co_return {};
+  if (request.is_write && !session.may_write()) co_return {};
   TestVolume& volume = session.volume;
   std::vector<Operation*> operations;
   uint64_t length = 0;
   for (size_t index = 0; index < request.block_count; ++index) {
     Operation& operation = volume.histories[request.first_block + index].emplace_back();
-    operation = {.is_write = request.is_write, .start = simulator_.get_elapsed()};
+    operation = {.is_write = request.is_write, .start = simulator_.get_elapsed(), .connection_number = session.connection.number};
     if (index == 0) operation.range.first = request.first_segment;
     if (index + 1 == request.block_count) operation.range.end = request.end_segment;
     if (request.is_write && !request.is_trim) operation.value.fill(++last_write_id_);
-    if (!volume.record.is_shared) operation.attachment = session.attachment;
     length += operation.range.get_size();
     operations.push_back(&operation);
   }
   ++active_count_;
+  const bool is_guest_write = request.is_write && session.guest;
+  if (is_guest_write) ++session.guest->active_write_count;
   const ScopeExit record_end([&] {
     --active_count_;
+    if (is_guest_write) --session.guest->active_write_count;
     for (size_t block = request.first_block; Operation * operation : operations) {
       operation->end = simulator_.get_elapsed();
       simulator_.add_to_trace(operation->value[operation->range.first]);
@@ -208,10 +133,10 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
   });
 
   const bool is_success_required = is_success_required_;
+  const bool was_replaced = session.is_replaced();
   request.needs_definite_refusal =
       session.is_writer_refused ||
-      ownership_.has_fence_returned(session.connection, volume.record.is_shared,
-                                    report_recovery_time_);
+      ownership_.has_fence_returned(session.connection, report_recovery_time_);
   const uint64_t offset = request.first_block * kBlockSize + kSegmentOffsets[request.first_segment];
   Result<void> result;
   if (request.is_write) {
@@ -224,11 +149,18 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
     co_return {};
   }
   for (Operation* operation : operations) {
+    operation->end = simulator_.get_elapsed();
     operation->is_successful = result.has_value();
     // No read may return the bytes of a refused write.
     if (!result && result.error().code == ErrorCode::fenced) operation->is_write = false;
   }
-  for (size_t index = 0; result && index < operations.size(); ++index) {
+  if (result && request.is_write && session.connection.is_standby &&
+      session.connection.first_write_end == Duration::max()) {
+    ++migration_count_;
+  }
+  // The program gets no result of a request that preceded its use of the connection.
+  const bool is_checked = result && (request.is_write || !was_replaced);
+  for (size_t index = 0; is_checked && index < operations.size(); ++index) {
     const size_t block = request.first_block + index;
     ownership_.check_operation(session.connection, get_address(volume, block), *operations[index],
                                volume.histories[block]);
@@ -251,14 +183,22 @@ void Workload::check_error(Session& session, const Request& request, const Error
                     volume.record.id, request.first_block, error.message));
   }
   const bool has_refusal = error.code == ErrorCode::fenced || is_interrupted;
-  session.is_writer_refused |= has_refusal && session.connection.generation != Generation::none;
-  const bool is_fenced =
-      has_refusal && request.is_write && ownership_.can_be_refused(session.connection);
+  session.is_writer_refused |= has_refusal && session.connection.first_write_end != Duration::max();
+  const bool is_reader =
+      session.is_opened_during_faults && error.message.contains("opened without a controller");
+  const bool is_fenced = has_refusal && request.is_write &&
+                         (is_reader || ownership_.can_be_refused(session.connection));
+  const bool is_disconnected = request.is_write && !session.handle->get_connection_status();
+  if (is_disconnected && !ownership_.can_be_disconnected(session.connection)) {
+    return simulator_.report_failure(
+        fmt::format("connection={} was ended without a later activation: {}",
+                    session.connection.number, error.message));
+  }
   const bool lacks_space = request.is_write && error.message.contains("the disk is full") &&
                            (error.code == ErrorCode::io_error || error.code == ErrorCode::no_space);
   const bool is_unavailable = is_transient(error.code) || lacks_space;
   session.is_fenced |= is_fenced;
-  if (is_fenced || volume.is_deleted || (is_unavailable && !is_success_required)) return;
+  if (is_fenced || is_disconnected || volume.is_deleted || (is_unavailable && !is_success_required)) return;
   simulator_.report_failure(fmt::format("request failed: volume={} block={} is_write={}: {}",
                                         volume.record.id, request.first_block, request.is_write,
                                         error.message));
@@ -324,17 +264,16 @@ Task<void> Workload::verify_volumes(Network& network) {
   VolumeClient client(network, {.controllers = controllers_});
   for (TestVolume& volume : volumes_) {
     if (volume.is_deleted) continue;
-    Session session{
-        volume, {.open_start = simulator_.get_elapsed()}, {volume.record.id, "verifier"}};
+    const Client verifier{client, volume, 0, "verifier"};
     Result<void> result;
-    if (!volume.record.is_shared)
-      result = co_await transfer_ownership(client, volume.record.id, session.connection.host);
-    if (result) result = co_await open_session(client, session);
+    if (!volume.record.is_shared) result = co_await transfer_ownership(verifier);
+    const SessionResult session = co_await open_plain_session(verifier, false);
+    if (!session) result = std::unexpected(session.error());
     for (size_t block = 0; block < volume.histories.size(); ++block) {
       for (const bool is_write : {false, true, false}) {
         co_await sleep_for_jitter(simulator_, plan_);
         if (!result) break;
-        result = co_await execute_request(session, {.is_write = is_write, .first_block = block});
+        result = co_await execute_request(**session, {.is_write = is_write, .first_block = block});
       }
     }
     if (!result) {

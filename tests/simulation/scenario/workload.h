@@ -9,12 +9,28 @@
 
 namespace evac::simulation {
 
+/// A virtual machine, whose token is in its export name. It outlives the clients that serve it.
+struct Guest {
+  OwnershipMonitor::Cache& cache;
+  SessionToken token;
+  std::string host;
+  /// The client that serves it, or did so last.
+  size_t client_index = 0;
+  /// Raised by each reconnection and migration, of which a later one cancels an earlier one.
+  uint64_t move_count = 0;
+  size_t active_write_count = 0;
+  /// A migration waits for the writes in progress.
+  size_t pause_count = 0;
+};
+
 struct TestVolume {
   VolumeRecord record;
   /// The client that should write an ordinary volume. Earlier writers close it, or continue until
   /// fenced.
   size_t writer_index = 0;
   bool is_deleted = false;
+  /// The latest one.
+  std::shared_ptr<Guest> guest;
   /// The history of each block.
   std::deque<std::deque<Operation>> histories;
 };
@@ -51,15 +67,31 @@ class Workload {
   }
   Result<void> check_histories() const;
   uint64_t get_successful_count() const { return successful_count_; }
+  /// Returns the number of migrations after which the guest has written.
+  uint64_t get_migration_count() const { return migration_count_; }
 
  private:
+  struct Client;
   struct Session;
   struct Request;
+  using SessionResult = Result<std::shared_ptr<Session>>;
 
-  Task<void> run_session(VolumeClient& client, TestVolume& volume, size_t client_index);
-  /// Does what an operator would, so that the next session of `host` can write.
-  Task<Result<void>> transfer_ownership(VolumeClient& client, VolumeId id, std::string host);
-  Task<Result<void>> open_session(VolumeClient& client, Session& session);
+  // See workload_sessions.cc.
+  Task<void> run_sessions(Client client);
+  /// Closes `session` or sends an operator's request at random. Returns whether to replace it.
+  Task<bool> maintain_session(const Client& client, Session& session);
+  Task<SessionResult> start_session(const Client& client, bool was_refused);
+  /// Does what an operator would, so that the client's next session can write.
+  Task<Result<void>> transfer_ownership(const Client& client);
+  /// Ends the writer's generation and keeps its activation.
+  Task<Result<void>> raise_barrier(const Client& client);
+  Task<Result<VolumeRecord>> query_record(const Client& client);
+  Task<SessionResult> open_session(const Client& client, OwnershipMonitor::Cache& cache,
+                                   OpenOptions options);
+  Task<SessionResult> open_plain_session(const Client& client, bool is_read_only);
+  Task<SessionResult> connect_guest(const Client& client, std::shared_ptr<Guest> guest);
+  Task<SessionResult> migrate_guest(const Client& client, std::shared_ptr<Guest> guest);
+
   Task<void> run_worker(const std::shared_ptr<Session>& latest_session, size_t client_index);
   Task<void> scan_volume(Session& session);
   Request draw_request(const TestVolume& volume, bool is_write);
@@ -78,14 +110,49 @@ class Workload {
   CopyMonitor& monitor_;
   std::vector<std::string> controllers_;
   std::deque<TestVolume> volumes_;
-  OwnershipMonitor ownership_{simulator_, map_, monitor_};
+  OwnershipMonitor ownership_{simulator_, map_};
   size_t host_offset_ = simulator_.get_random().draw_below(2);
   Duration report_recovery_time_{};
   WriteId last_write_id_ = 0;
   uint64_t successful_count_ = 0;
+  uint64_t migration_count_ = 0;
   size_t active_count_ = 0;
   bool is_success_required_ = false;
   bool is_stopping_ = false;
+};
+
+/// One client's access to one volume.
+struct Workload::Client {
+  VolumeClient& client;
+  TestVolume& volume;
+  size_t index = 0;
+  std::string host;
+};
+
+/// One opening of a volume by one client.
+struct Workload::Session {
+  /// True if the connection's program has replaced it.
+  bool is_replaced() const { return connection.cache.connection_number != connection.number; }
+  /// A replaced connection still delivers delayed writes. After a migration, the source writes only
+  /// once that must fail.
+  bool may_write() const {
+    if (is_closed || handle->is_read_only()) return false;
+    return !guest || connection.ban.time != Duration::max() ||
+           (guest->pause_count == 0 && guest->token == connection.token);
+  }
+
+  TestVolume& volume;
+  OwnershipMonitor::Connection& connection;
+  std::shared_ptr<Volume> handle;
+  /// Null for a plain connection.
+  std::shared_ptr<Guest> guest;
+  /// Its open can have found no controller, which makes it a reader.
+  bool is_opened_during_faults = false;
+  bool has_written = false;
+  bool is_fenced = false;
+  /// A write was refused after an earlier one had succeeded.
+  bool is_writer_refused = false;
+  bool is_closed = false;
 };
 
 }  // namespace evac::simulation

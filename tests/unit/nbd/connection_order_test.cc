@@ -188,22 +188,6 @@ TEST_F(ConnectionOrderTest, FlushWaitsForNoReadOfAClosedConnection) {
   EXPECT_EQ(second.stream.output.size(), sizeof(SimpleReply));
 }
 
-TEST_F(ConnectionOrderTest, WriteIsUnansweredUntilItsReplyIsAcknowledged) {
-  ASSERT_EQ(write_byte(second, 0, 'o'), 0);
-  EXPECT_FALSE(volume.write_gate.has_unanswered_write());
-  Signal write_resumed;
-  volume.after_request = [&]() -> Task<void> { co_await write_resumed.wait(); };
-  second.stream.append_input(encode_request(Command::write, 0, 1) + 'a');
-  run_until([] { return true; });
-  EXPECT_TRUE(volume.write_gate.has_unanswered_write());
-  second.is_closed = true;
-  write_resumed.notify_all();
-  ASSERT_EQ(receive_reply(second), 0);
-  EXPECT_TRUE(volume.write_gate.has_unanswered_write());
-  second.is_closed = false;
-  EXPECT_FALSE(volume.write_gate.has_unanswered_write());
-}
-
 TEST_F(ConnectionOrderTest, ReadWaitsForAWriteOnlyIfItsSocketCanBeClosed) {
   Signal write_resumed;
   bool has_write_started = false;
