@@ -1,8 +1,6 @@
-// The order of one host's connections, if claims are allocated late, share a writer or are
-// cancelled.
+// The order of one host's connections, if activations are deferred or claims are cancelled.
 
 #include "simulation/scripted_gateways.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::claim_order_test {
 namespace {
@@ -11,15 +9,6 @@ using testing::HasSubstr;
 
 class ClaimOrderTest : public ScriptedGatewaysTest {
  protected:
-  Task<Connection> connect_without_controllers(VolumeClient& gateway) {
-    stop_controllers();
-    const Connection connection = co_await connect(gateway, "a");
-    start_controllers();
-    co_await sleep_for(2 * kStartTime);
-    co_return connection;
-  }
-
-  /// The gateway keeps its writer for the host's next connection.
   static Task<Result<void>> write_and_interrupt(VolumeClient& gateway) {
     co_return co_await (co_await connect(gateway, "a"))->write(0, make_block(1));
   }
@@ -30,11 +19,11 @@ class ClaimOrderTest : public ScriptedGatewaysTest {
 
   /// Cancels the first write of `connection` between the commit of its claim and the response.
   Task<void> cancel_granted_claim(Connection connection) {
-    const Generation generation = get_record().generation;
+    const Generation last_claim = get_record().sessions.last_claim;
     const auto write_block = [&]() -> Task<void> { co_await get_refusal(connection); };
     TaskScope writes;
     writes.spawn(write_block());
-    while (get_record().generation == generation) co_await sleep_for(10us);
+    while (get_record().sessions.last_claim == last_claim) co_await sleep_for(10us);
   }
 };
 
@@ -50,14 +39,13 @@ TEST_F(ClaimOrderTest, OpenWithoutControllersSupersedesNoLaterConnection) {
   });
 }
 
-TEST_F(ClaimOrderTest, ConnectionThatSharesAWriterFencesEarlierOnesOfOtherGateways) {
+TEST_F(ClaimOrderTest, ReconnectionFencesEarlierOnesOfOtherGateways) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_and_interrupt(gateway));
     const Connection earlier = co_await connect(other, "a");
     const Connection later = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await later->write(0, make_block(2)));
-    const std::string refusal = co_await get_refusal(earlier);
-    EXPECT_KNOWN_FAILURE(EXPECT_NE(refusal, ""));
+    EXPECT_THAT(co_await get_refusal(earlier), HasSubstr("another writer"));
     co_return {};
   });
 }
@@ -73,9 +61,8 @@ TEST_F(ClaimOrderTest, OpenWithoutControllersInheritsNoSupersededWriter) {
     EXPECT_FALSE(co_await latest->write(0, make_block(2)));
     start_controllers();
     co_await sleep_for(2 * kStartTime);
-    const std::string refusal = co_await get_refusal(latest);
-    EXPECT_KNOWN_FAILURE(EXPECT_EQ(refusal, ""));
-    co_return {};
+    EXPECT_THAT(co_await get_refusal(latest), HasSubstr("reconnect"));
+    co_return co_await (co_await connect(gateway, "a"))->write(0, make_block(3));
   });
 }
 
@@ -106,7 +93,7 @@ TEST_F(ClaimOrderTest, CancelledClaimFencesNoSibling) {
       if (has_reconnected) connections.front() = co_await connect(gateway, "a");
       std::string refusals;
       for (const Connection& connection : connections) refusals += co_await get_refusal(connection);
-      EXPECT_KNOWN_FAILURE(EXPECT_EQ(refusals, ""));
+      EXPECT_EQ(refusals, "");
       for (const Connection& connection : connections) co_await connection->close();
     }
     co_return {};
@@ -135,7 +122,7 @@ TEST_F(ClaimOrderTest, CancelledClaimLetsNoClosedSiblingReplaceALaterWrite) {
     const Connection writing = co_await connect(other, "a");
     const Connection cancelled = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await writing->write(0, make_block(1)));
-    co_await cancel_granted_claim(cancelled);
+    EXPECT_FALSE(co_await run_with_timeout(1ms, cancelled->write(0, make_block(3))));
     EXPECT_FALSE(co_await closed->write(0, make_block(2)));
     EXPECT_EQ(co_await read_block(writing), 1);
     co_return {};
@@ -145,7 +132,6 @@ TEST_F(ClaimOrderTest, CancelledClaimLetsNoClosedSiblingReplaceALaterWrite) {
 TEST_F(ClaimOrderTest, GenerationOfAnotherHostCountsAsNoOwnRelease) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     VolumeClient library(*client_network, {cluster.get_controller_addresses(), 400ms});
-    // Once the map is idle, the next two opens get consecutive generations.
     co_await (co_await connect(library, "a"))->close();
     co_await (co_await connect(other, "b"))->close();
     co_await sleep_for(kStartTime);

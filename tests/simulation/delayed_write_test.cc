@@ -1,8 +1,6 @@
 // An owner that reads while a write of its former connection can still be in progress.
 
-#include "client/read_log.h"
 #include "simulation/scripted_gateways.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::delayed_write_test {
 namespace {
@@ -52,33 +50,32 @@ TEST_F(DelayedWriteTest, ReadWaitsForAWriteThatPrecedesItsConnection) {
   });
 }
 
-TEST_F(DelayedWriteTest, WriteWhoseReplyIsNotReceivedRefusesAReaderOnAnotherGateway) {
+TEST_F(DelayedWriteTest, WriteAfterAReadRefusesTheReaderOnAnotherGateway) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     for (const bool is_closed : {false, true}) {
       const Connection failing = co_await connect(gateway, "a");
-      failing->set_write_gate({.has_unanswered_write = [] { return true; }});
       EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
       const Connection reader = co_await connect(other, "a");
       EXPECT_EQ(co_await read_block(reader), 1);
       EVAC_CO_TRY(co_await failing->write(0, make_block(kDelayedValue)));
       if (is_closed) co_await failing->close();
-      EXPECT_THAT(co_await get_refusal(reader), testing::HasSubstr("since it was read"));
+      EXPECT_THAT(co_await get_refusal(reader), testing::HasSubstr("reconnect"));
     }
     co_return {};
   });
 }
 
-TEST_F(DelayedWriteTest, ReleaseAfterAnUncleanCloseRefusesNoStandby) {
+TEST_F(DelayedWriteTest, UncleanCloseOfASiblingPreventsNoReleaseAfterALaterWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     for (const bool has_written : {false, true}) {
       const Connection writing = co_await connect(gateway, "a");
-      const Connection standby = co_await connect(other, "a");
       EVAC_CO_TRY(co_await writing->write(0, make_block(1)));
       Connection interrupted = co_await connect(gateway, "a");
       if (has_written) EVAC_CO_TRY(co_await interrupted->write(0, make_block(2)));
       interrupted.reset();
       EVAC_CO_TRY(co_await writing->write(0, make_block(3)));
       co_await writing->close();
+      const Connection standby = co_await connect(other, "b");
       EVAC_CO_TRY(co_await standby->write(0, make_block(4)));
       co_await standby->close();
     }
@@ -91,9 +88,6 @@ TEST_F(DelayedWriteTest, OwnReleaseRefusesNoConnectionThatWasOpenedWithoutContro
     const Connection closed = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await closed->write(0, make_block(1)));
     stop_controllers();
-    for (Machine& server : cluster.get_servers()) server.pause_process();
-    EXPECT_FALSE(co_await closed->write(0, make_block(2)));
-    for (Machine& server : cluster.get_servers()) server.resume_process();
     co_await closed->close();
     const Connection reopened = co_await connect(gateway, "a");
     const Generation generation = get_record().generation;
@@ -103,10 +97,28 @@ TEST_F(DelayedWriteTest, OwnReleaseRefusesNoConnectionThatWasOpenedWithoutContro
   });
 }
 
-TEST_F(DelayedWriteTest, OutdatedRecordRefusesAWriteOnlyAfterAnotherOwner) {
+TEST_F(DelayedWriteTest, OpenWithoutControllersAfterAFailedWriteOnlyReads) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection closed = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await closed->write(0, make_block(1)));
+    stop_controllers();
+    for (Machine& server : cluster.get_servers()) server.pause_process();
+    EXPECT_FALSE(co_await closed->write(0, make_block(2)));
+    for (Machine& server : cluster.get_servers()) server.resume_process();
+    co_await closed->close();
+    const Connection reopened = co_await connect(gateway, "a");
+    const Generation generation = get_record().generation;
+    start_controllers();
+    while (get_record().generation == generation) co_await sleep_for(100ms);
+    EXPECT_THAT(co_await get_refusal(reopened), testing::HasSubstr("reconnect"));
+    co_return co_await (co_await connect(gateway, "a"))->write(0, make_block(3));
+  });
+}
+
+TEST_F(DelayedWriteTest, OutdatedRecordRefusesAWriteOnlyAfterAnotherWriter) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     for (const std::vector<std::string>& hosts :
-         {std::vector<std::string>{"a"}, {"b"}, {"b", "a"}}) {
+         {std::vector<std::string>{}, {"a"}, {"b"}, {"b", "a"}}) {
       // The record that this caches is not updated before the next report.
       co_await (co_await connect(gateway, "a"))->close();
       co_await sleep_for(100ms);
@@ -121,7 +133,7 @@ TEST_F(DelayedWriteTest, OutdatedRecordRefusesAWriteOnlyAfterAnotherOwner) {
       start_controllers();
       co_await sleep_for(2 * kStartTime);
       for (const Connection& connection : {first, second, first}) {
-        EXPECT_EQ((co_await get_refusal(connection)).empty(), hosts.front() == "a");
+        EXPECT_EQ((co_await get_refusal(connection)).empty(), hosts.empty());
       }
       co_await first->close();
       co_await second->close();
@@ -142,35 +154,19 @@ TEST_F(DelayedWriteTest, WriteThatHasTimedOutChangesNoLaterRead) {
     for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.heal = true});
     co_await sleep_for(10s);
     const int second_value = co_await read_block(owner);
-    EXPECT_KNOWN_FAILURE(EXPECT_EQ(first_value, second_value));
-    EXPECT_EQ(std::pair(first_value, second_value), std::pair(0, kDelayedValue));
-    co_return {};
-  });
-}
-
-TEST_F(DelayedWriteTest, LogNoticesALowerVersionThatAConcurrentReadReturnsLast) {
-  run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
-    ReadLog log;
-    ReadLog::ActiveRead slow_read;
-    ReadLog::ActiveRead fast_read;
-    fast_read.first_block_number = 1;
-    log.start_read(slow_read);
-    log.start_read(fast_read);
-    log.complete_read(fast_read, std::array{Block{1, {1, 2}, 0, make_block(2)}}, 1);
-    log.complete_read(slow_read, std::array{Block{}, Block{1, {1, 1}, 0, make_block(1)}}, 2);
-    ClientContext context(*client_network, {.controllers = cluster.get_controller_addresses()});
-    BlockRegister blocks(context, extent.volume, VolumeLayout(*map.get_cluster(), get_record()));
-    EXPECT_EQ(co_await log.compare_reads(blocks, Generation::none), 2);
+    EXPECT_NE(second_value, -1);
+    // The first read can time out like the write.
+    EXPECT_THAT(first_value, testing::AnyOf(-1, second_value));
     co_return {};
   });
 }
 
 /// Its volume has more than 1,048,576 blocks.
-class LargeReadLogTest : public ScriptedGatewaysTest {
+class LargeVolumeTest : public ScriptedGatewaysTest {
  protected:
   static constexpr uint64_t kSize = kMiB * 1024 * 65;
 
-  LargeReadLogTest() : ScriptedGatewaysTest({.maximum_disk_latency = 5ms, .extent_blocks = 16384}) {
+  LargeVolumeTest() : ScriptedGatewaysTest({.maximum_disk_latency = 5ms, .extent_blocks = 16384}) {
     script_timeout = 10min;
   }
 
@@ -181,21 +177,19 @@ class LargeReadLogTest : public ScriptedGatewaysTest {
   }
 };
 
-TEST_F(LargeReadLogTest, UnchangedReadsRefuseNoWrite) {
+TEST_F(LargeVolumeTest, UnchangedReadsRefuseNoWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await grow_volume(gateway));
-    Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
     const Connection reader = co_await connect(other, "a");
     for (uint64_t offset = 32 * kMiB; offset < kSize; offset += 32 * kMiB) {
       EVAC_CO_TRY(co_await reader->read(offset, 32 * kMiB));
     }
-    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
-    former.reset();
     co_return co_await reader->write(0, make_block(2));
   });
 }
 
-TEST_F(LargeReadLogTest, FirstWriteWaitsForASilentMemberInsteadOfSettlingEachHole) {
+TEST_F(LargeVolumeTest, FirstWriteBesideASilentMemberStoresNoRecordForHoles) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await grow_volume(gateway));
     Connection former = co_await connect(gateway, "a");

@@ -245,11 +245,11 @@ TEST_F(EvictionTest, HostsThatReachTheirOwnControllersOverLoopbackAreTwoOwners) 
   });
 }
 
-TEST_F(EvictionTest, GenerationLimitKeepsAFenceOfASharedVolume) {
+TEST_F(EvictionTest, TokenKeepsAFenceOfASharedVolume) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const VolumeRecord record = EVAC_CO_TRY(co_await client.get_controllers().call(
         CreateVolumeRequest{"shared", kBlockSize, true, get_random().draw_uuid()}));
-    const OpenOptions options{.generation_limit = compute_generation_limit(record)};
+    const OpenOptions options{.token = make_session_token(record)};
     const Connection before = EVAC_CO_TRY(co_await client.open_volume("shared", options));
     EVAC_CO_TRY(co_await before->write(0, make_block(1)));
     EVAC_CO_TRY(co_await client.get_controllers().call(

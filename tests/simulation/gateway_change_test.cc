@@ -19,16 +19,6 @@ class GatewayChangeTest : public ScriptedTakeoverTest {
     co_return connection;
   }
 
-  Task<Connection> reconnect_without_controllers(VolumeClient& gateway, Generation limit) {
-    co_await sleep_for(10s);
-    stop_controllers();
-    const OpenOptions options{.client = {.host = "a"}, .generation_limit = limit};
-    const Connection connection = (co_await gateway.open_volume("volume", options)).value();
-    start_controllers();
-    co_await sleep_for(kStartTime);
-    co_return connection;
-  }
-
   /// Cuts the servers of `entry` and the host "client" off from all other hosts.
   void partition_extent() {
     const auto is_member = [&](const Machine& machine) {
@@ -119,17 +109,29 @@ TEST_F(GatewayChangeTest, ClosedConnectionSupersedesNoWriter) {
   });
 }
 
-TEST_F(GatewayChangeTest, ConnectionThatClosesDuringTheTakeoverDoesNotWrite) {
+TEST_F(GatewayChangeTest, ConnectionsThatPrecedeAWriterOnAnotherGatewayDoNotWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    std::vector<Connection> siblings;
+    for (const int probe_count : {1, 0, 100}) {
+      siblings.push_back(co_await connect_remote_peer(gateway, probe_count));
+    }
     const Connection standby = co_await connect(other, "a");
     EVAC_CO_TRY(co_await standby->write(0, make_block(1)));
-    const Connection closing = co_await connect_remote_peer(gateway, 1);
-    const Connection closed_sibling = co_await connect_remote_peer(gateway, 0);
-    const Connection open_sibling = co_await connect_remote_peer(gateway, 100);
-    EXPECT_FALSE(co_await closing->write(0, make_block(kAbandonedValue)));
-    EXPECT_FALSE(co_await closed_sibling->write(0, make_block(kAbandonedValue)));
+    for (const Connection& sibling : siblings) {
+      EXPECT_FALSE(co_await sibling->write(0, make_block(kAbandonedValue)));
+    }
     EXPECT_EQ(co_await read_block(standby), 1);
-    co_return co_await open_sibling->write(0, make_block(2));
+    co_return co_await standby->write(0, make_block(2));
+  });
+}
+
+TEST_F(GatewayChangeTest, DelayedFirstWriteOfAClosedConnectionRefusesNoSuccessor) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection closed = co_await connect_remote_peer(gateway, 0);
+    const Connection successor = co_await connect(other, "a");
+    EXPECT_FALSE(co_await closed->write(0, make_block(kAbandonedValue)));
+    EXPECT_EQ(co_await read_block(successor), 0);
+    co_return co_await successor->write(0, make_block(1));
   });
 }
 
@@ -144,7 +146,7 @@ TEST_F(GatewayChangeTest, FirstWriteIsRefusedIfADelayedWriteHasChangedARead) {
         EVAC_CO_TRY(co_await former->write(0, make_block(kAbandonedValue)));
         former.reset();
         if (is_read_again) EVAC_CO_TRY(co_await reconnected->read(512, 512));
-        EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("since it was read"));
+        EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("reconnect"));
       }
     }
     co_return {};
@@ -156,8 +158,7 @@ TEST_F(GatewayChangeTest, FirstWriteDoesNotQueryAllThatWasRead) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await gateway.get_controllers().call(GrowVolumeRequest{extent.volume, kSize}));
     co_await sleep_for(kStartTime);
-    const Connection former = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
     const Connection reconnected = co_await connect(other, "a");
     for (uint64_t offset = 0; offset < kSize; offset += 16 * kMiB) {
       EVAC_CO_TRY(co_await reconnected->read(offset, 16 * kMiB));
@@ -181,7 +182,7 @@ TEST_F(GatewayChangeTest, DelayedWriteOfAWriterThatStartedAfterTheOpenIsNoticed)
       EXPECT_EQ(co_await read_block(reader), 2);
       EVAC_CO_TRY(co_await failing->write(0, make_block(kAbandonedValue)));
       failing.reset();
-      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
     }
     co_return {};
   });
@@ -198,7 +199,7 @@ TEST_F(GatewayChangeTest, CleanCloseOfASiblingExcusesNoDelayedWrite) {
     failing.reset();
     EVAC_CO_TRY(co_await sibling->write(kBlockSize, make_block(2)));
     co_await sibling->close();
-    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
     co_return {};
   });
 }
@@ -216,7 +217,7 @@ TEST_F(GatewayChangeTest, DelayedWriteIsNoticedAfterManyReads) {
     }
     EVAC_CO_TRY(co_await former->write(kSize - kBlockSize, make_block(kAbandonedValue)));
     former.reset();
-    EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("since it was read"));
+    EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("reconnect"));
     co_return {};
   });
 }
@@ -230,7 +231,7 @@ TEST_F(GatewayChangeTest, FirstWriteIsRefusedIfADelayedWriteHasFilledAReportedHo
     EXPECT_TRUE(ranges.front().is_hole);
     EVAC_CO_TRY(co_await former->write(0, make_block(kAbandonedValue)));
     former.reset();
-    EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("since it was read"));
+    EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("reconnect"));
     co_return {};
   });
 }
@@ -244,7 +245,7 @@ TEST_F(GatewayChangeTest, DelayedTrimIsNoticedAlthoughTheFirstReadWasOfAHole) {
     EXPECT_EQ(co_await read_block(reader), 1);
     EVAC_CO_TRY(co_await former->write_zeroes(0, kBlockSize));
     former.reset();
-    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
     co_return {};
   });
 }
@@ -259,9 +260,10 @@ TEST_F(GatewayChangeTest, DelayedWriteRefusesNoConnectionThatWasOpenedAfterIt) {
       EXPECT_EQ(co_await read_block(readers.back()), value);
     }
     former.reset();
-    EVAC_CO_TRY(co_await readers.back()->write(kBlockSize, make_block(1)));
-    for (const Connection& reader : std::span(readers).first(readers.size() - 1)) {
-      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    const Connection successor = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await successor->write(kBlockSize, make_block(1)));
+    for (const Connection& reader : readers) {
+      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
     }
     co_return {};
   });
@@ -296,26 +298,24 @@ TEST_F(GatewayChangeTest, RepeatedSettlingOfAnUnchangedReadRefusesNoWrite) {
   });
 }
 
-TEST_F(GatewayChangeTest, CleanCloseDuringTheTakeoverRefusesNoFirstWrite) {
+TEST_F(GatewayChangeTest, CleanCloseDuringTheOpenRefusesNoFirstWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection former = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await former->write(0, make_block(1)));
-    const Connection standby = co_await connect(other, "a");
-    EXPECT_EQ(co_await read_block(standby), 1);
-    EVAC_CO_TRY(co_await former->write(0, make_block(2)));
-    const auto close_when_superseded = [&](Generation generation) -> Task<void> {
-      while (get_record().generation == generation) co_await sleep_for(100us);
+    const auto close_when_challenged = [&]() -> Task<void> {
+      while (get_record().sessions.challenge == Revision::none) co_await sleep_for(100us);
       co_await former->close();
     };
     TaskScope closing;
-    closing.spawn(close_when_superseded(get_record().generation));
-    const Result<void> result = co_await standby->write(0, make_block(3));
+    closing.spawn(close_when_challenged());
+    const Connection successor = co_await connect(other, "a");
     co_await closing.join();
-    co_return result;
+    EXPECT_EQ(co_await read_block(successor), 1);
+    co_return co_await successor->write(0, make_block(3));
   });
 }
 
-TEST_F(GatewayChangeTest, WritesBeforeACleanCloseRefuseNoFirstWrite) {
+TEST_F(GatewayChangeTest, ConnectionThatHasReadBesideAWriterIsRefusedAfterACleanClose) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection former = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await former->write(0, make_block(1)));
@@ -323,7 +323,8 @@ TEST_F(GatewayChangeTest, WritesBeforeACleanCloseRefuseNoFirstWrite) {
     EXPECT_EQ(co_await read_block(standby), 1);
     EVAC_CO_TRY(co_await former->write(0, make_block(2)));
     co_await former->close();
-    co_return co_await standby->write(0, make_block(3));
+    EXPECT_THAT(co_await get_refusal(standby), HasSubstr("reconnect"));
+    co_return co_await (co_await connect(other, "a"))->write(0, make_block(3));
   });
 }
 
@@ -339,7 +340,7 @@ TEST_F(GatewayChangeTest, ChangedBlockRefusesOnlyConnectionsThatWereOpenAtItsRea
     co_await former->close();
     const Connection fresh = co_await connect(other, "a");
     EVAC_CO_TRY(co_await fresh->write(kBlockSize, make_block(3)));
-    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
     co_return {};
   });
 }
@@ -360,26 +361,23 @@ TEST_F(GatewayChangeTest, FenceWaitsForAWriterThatNoReportHasListed) {
 
 TEST_F(GatewayChangeTest, CachedRecordLetsTheOnlyWriterReconnect) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
-    const Generation limit = compute_generation_limit(get_record());
-    EVAC_CO_TRY(co_await gateway.open_volume("volume",
-                                             {.client = {.host = "a"}, .generation_limit = limit}));
     const Connection owner = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
     co_await owner->close();
-    const Connection reconnected = co_await reconnect_without_controllers(gateway, limit);
+    const Connection reconnected = co_await connect_without_controllers(gateway);
     co_return co_await reconnected->write(0, make_block(2));
   });
 }
 
-TEST_F(GatewayChangeTest, CachedRecordShowsAnOwnerInBetween) {
+TEST_F(GatewayChangeTest, CachedRecordShowsAWriterOnAnotherGateway) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    const Generation limit = compute_generation_limit(get_record());
-    const Connection intermediate = co_await connect(other, "b");
-    EVAC_CO_TRY(co_await intermediate->write(0, make_block(1)));
-    co_await intermediate->close();
-    const Connection owner = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(2)));
-    const Connection outdated = co_await reconnect_without_controllers(gateway, limit);
+    const Connection writer = co_await connect(other, "b");
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    co_await connect(gateway, "a", true);
+    const Connection outdated = co_await connect_without_controllers(gateway);
+    EXPECT_EQ(co_await read_block(outdated), 1);
+    EVAC_CO_TRY(co_await writer->write(0, make_block(2)));
+    co_await writer->close();
     EXPECT_THAT(co_await get_refusal(outdated), HasSubstr("refused"));
     co_return {};
   });

@@ -25,7 +25,7 @@ class MissedNameTest : public MapRecoveryTest {
     VolumeRecord volume = *load_map().find_volume(id);
     volume.name = std::move(name);
     volume.name_revision = database.get_revision();
-    evict_owner(volume, database.get_revision());
+    apply_ownership_event(volume, EvictEvent{}, database.get_revision());
     EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
     co_await sleep_for(2s);
     co_return {};
@@ -34,7 +34,7 @@ class MissedNameTest : public MapRecoveryTest {
   Task<Result<Revision>> commit_takeover() {
     VolumeRecord volume = *load_map().find_volume(volume_id_);
     volume.owner = "old-host";
-    evict_owner(volume, database.get_revision());
+    apply_ownership_event(volume, EvictEvent{}, database.get_revision());
     volume.owner = "new-host";
     return commit_change(encode_record(make_volume_key(volume_id_), volume));
   }

@@ -1,4 +1,4 @@
-// An owner keeps its volume for exactly as long as it has a connection.
+// An owner keeps its volume until its writer closes cleanly, or is unreachable.
 
 #include "simulation/scripted_gateways.h"
 
@@ -8,25 +8,25 @@ namespace {
 using testing::HasSubstr;
 using OwnershipRetentionTest = ScriptedGatewaysTest;
 
-TEST_F(OwnershipRetentionTest, ConnectionCountsAsSoonAsItsOpenReturns) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+TEST_F(OwnershipRetentionTest, ReportFromBeforeAClaimShowsNoDisconnection) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Uuid instance{1, 2};
+    const auto report = [&](uint64_t sequence_number) -> Task<Result<void>> {
+      for (RpcClient* controller : gateway.get_controllers().get_connections()) {
+        EVAC_CO_TRY(co_await controller->call(
+            ReportSessionsRequest{.instance = instance, .sequence_number = sequence_number}));
+      }
+      co_return {};
+    };
+    EVAC_CO_TRY(co_await report(5));
     const Connection writer = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
-    // The reports of these connections take much longer than the release.
-    fabric.limit_bandwidth("distant", 20'000);
-    bool is_open = false;
-    const Machine distant(simulator, fabric, "distant", [&](Network& network) -> Task<void> {
-      VolumeClient other(network, {.controllers = cluster.get_controller_addresses()});
-      const Connection reader = co_await connect(other, std::string(500, 'r'), true);
-      co_await sleep_for(1s);
-      const Connection idle = co_await connect(other, "a");
-      is_open = true;
-      co_await sleep_for(1min);
-    });
-    while (!is_open) co_await sleep_for(100us);
-    co_await writer->close();
-    co_await sleep_for(10s);
-    EXPECT_EQ(get_record().owner, "a");
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(
+        ClaimVolumeRequest{make_session_header(), {instance, 5}}));
+    co_await (co_await connect(other, "b"))->close();
+    EXPECT_EQ(get_session_phase(get_record()), SessionPhase::writing);
+    EVAC_CO_TRY(co_await report(6));
+    co_await (co_await connect(other, "b"))->close();
+    EXPECT_NE(get_session_phase(get_record()), SessionPhase::writing);
     co_return {};
   });
 }
@@ -55,16 +55,10 @@ TEST_F(OwnershipRetentionTest, IdlePolledOwnerIsDisplacedOnlyAfterItsProcessEnds
 }
 
 TEST_F(OwnershipRetentionTest, FirstWriteThatTimedOutTakesNoOwnershipAfterTheClose) {
-  std::vector<Generation> claims;
-  database.add_observer([&](const std::vector<KeyValue>& changes, Revision revision) {
-    if (std::ranges::count(changes, kSequenceKey, &KeyValue::key) > 0) {
-      claims.push_back(Generation{std::to_underlying(revision)});
-    }
-  });
   run_gateways([&](VolumeClient&, VolumeClient& other) -> Task<Result<void>> {
     VolumeClient library(*client_network, {cluster.get_controller_addresses(), 400ms});
-    claims.clear();
     const std::array connections = {co_await connect(library, "a"), co_await connect(library, "a")};
+    const ClaimVolumeRequest delayed_claim{make_session_header()};
     stop_controllers();
     for (const Connection& connection : connections) {
       EXPECT_FALSE(co_await connection->write(0, make_block(1)));
@@ -73,12 +67,9 @@ TEST_F(OwnershipRetentionTest, FirstWriteThatTimedOutTakesNoOwnershipAfterTheClo
     co_await sleep_for(2 * kStartTime);
     for (const Connection& connection : connections) co_await connection->close();
     EVAC_CO_TRY(co_await library.complete_releases());
-    // A paused controller reads these requests only now.
-    EXPECT_EQ(claims.size(), 2);
-    for (const Generation claim : claims) {
-      EXPECT_FALSE(co_await library.get_controllers().call(AttachVolumeRequest{
-          .volume = extent.volume, .generation = claim, .client = {.host = "a"}}));
-    }
+    // A paused controller reads this request only now.
+    const auto response = EVAC_CO_TRY(co_await library.get_controllers().call(delayed_claim));
+    EXPECT_NE(response.decision.outcome, SessionOutcome::granted);
     EVAC_CO_TRY(co_await (co_await connect(other, "b"))->write(0, make_block(2)));
     co_return {};
   });
@@ -112,18 +103,16 @@ TEST_F(OwnershipRetentionTest, ReleaseOutlastsAControllerOutageOrIsReported) {
   });
 }
 
-TEST_F(OwnershipRetentionTest, CloseWithoutAWriteIsAwaitedOnlyOnTheOwnersHost) {
+TEST_F(OwnershipRetentionTest, CloseWithoutAWriteReleasesOnlyForTheLastWriter) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    const Connection viewer = co_await connect(gateway, "a");
-    const Connection writer = co_await connect(other, "a");
+    const OpenOptions run = make_run_options();
+    EVAC_CO_TRY(co_await (co_await connect_run(other, run))->write(0, make_block(1)));
     const Connection foreign = co_await connect(other, "b");
-    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
-    co_await writer->close();
-    co_await sleep_for(3 * kReportLifetime);
+    const Connection reconnected = co_await connect_run(gateway, run);
     stop_controllers();
     co_await foreign->close();
     EVAC_CO_TRY(co_await other.complete_releases());
-    co_await viewer->close();
+    co_await reconnected->close();
     EXPECT_FALSE(co_await gateway.complete_releases());
     start_controllers();
     EVAC_CO_TRY(co_await gateway.complete_releases());
@@ -138,8 +127,8 @@ TEST_F(OwnershipRetentionTest, OwnReleaseAfterAFailedWriteFencesNoNewConnection)
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
     EXPECT_FALSE(co_await run_with_timeout(1s, closed->write(0, make_block(1))));
     co_await closed->close();
-    const Connection before_release = co_await connect(gateway, "a");
     const Generation generation = get_record().generation;
+    const Connection before_release = co_await connect(gateway, "a");
     while (get_record().generation == generation) co_await sleep_for(1s);
     for (Machine& server : cluster.get_servers()) server.start_process();
     const Connection after_release = co_await connect(gateway, "a");

@@ -34,26 +34,23 @@ TEST_F(OwnershipTest, RefusesOtherHostUntilOwnerClosesAllConnections) {
   });
 }
 
-TEST_F(OwnershipTest, OwnerMovesToAnotherGatewayWithItsFirstWriteThere) {
+TEST_F(OwnershipTest, SecondSessionOfTheOwnersHostOnlyReadsBesideAConnectedWriter) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection first = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await first->write(0, make_block(1)));
     const Connection second = co_await connect(other, "a");
-    const Connection third = co_await connect(gateway, "a");
+    const Connection sibling = co_await connect(gateway, "a");
     EXPECT_EQ(co_await read_block(second), 1);
     EVAC_CO_TRY(co_await first->write(0, make_block(2)));
-    EVAC_CO_TRY(co_await second->write(0, make_block(3)));
-    EVAC_CO_TRY(co_await third->write(0, make_block(4)));
-    EXPECT_THAT(co_await get_refusal(first), HasSubstr("reconnect"));
+    EXPECT_THAT(co_await get_refusal(second), HasSubstr("reconnect"));
+    EVAC_CO_TRY(co_await sibling->write(0, make_block(4)));
     co_await second->close();
     EXPECT_EQ(get_record().owner, "a");
-    // The close of a superseded connection starts no release.
-    EXPECT_EQ(get_record().former_owner, "");
-    co_return co_await third->write(0, make_block(5));
+    co_return co_await first->write(0, make_block(5));
   });
 }
 
-TEST_F(OwnershipTest, KeepsOwnerUntilItsConnectionToAnotherGatewayCloses) {
+TEST_F(OwnershipTest, ConnectionThatPrecedesAReleasedWriterNeverWrites) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection writer = co_await connect(gateway, "a");
     const Connection idle = co_await connect(other, "a");
@@ -61,36 +58,32 @@ TEST_F(OwnershipTest, KeepsOwnerUntilItsConnectionToAnotherGatewayCloses) {
     const Connection foreign = co_await connect(gateway, "b");
     EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
     co_await writer->close();
-    co_await sleep_for(10s);
+    EXPECT_FALSE(get_record().has_owner());
+    EXPECT_TRUE(get_record().is_settled());
     stop_controllers();
     start_controllers();
     co_await sleep_for(kStartTime);
-    co_await (co_await connect(other, "b"))->close();
-    EXPECT_THAT(co_await get_refusal(foreign), HasSubstr("owned by a"));
-
-    co_await idle->close();
-    EXPECT_FALSE(get_record().has_owner());
-    EXPECT_TRUE(get_record().is_settled());
+    EXPECT_THAT(co_await get_refusal(foreign), HasSubstr("reconnect"));
+    EXPECT_THAT(co_await get_refusal(idle), HasSubstr("reconnect"));
     co_return co_await (co_await connect(gateway, "b"))->write(0, make_block(2));
   });
 }
 
-TEST_F(OwnershipTest, LateReleaseSparesWriterOnRemainingConnection) {
+TEST_F(OwnershipTest, LateReleaseSparesTheNextWriter) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    const Connection first = co_await connect(gateway, "a");
-    const Connection second = co_await connect(other, "a");
+    const OpenOptions run = make_run_options();
+    const Connection first = co_await connect_run(gateway, run);
     EVAC_CO_TRY(co_await first->write(0, make_block(1)));
-    const ReleaseVolumeRequest late{extent.volume, get_record().generation, true, {.host = "a"}};
+    const ReleaseVolumeRequest late{make_session_header(), true};
     co_await first->close();
-    EVAC_CO_TRY(co_await gateway.get_controllers().call(late));
-    EXPECT_EQ(get_record().owner, "a");
-    EXPECT_EQ(get_record().generation, late.generation);
-
+    const Connection second = co_await connect_run(other, run);
     EVAC_CO_TRY(co_await second->write(0, make_block(2)));
+    const Generation generation = get_record().generation;
     EVAC_CO_TRY(co_await gateway.get_controllers().call(late));
     co_await (co_await connect(gateway, "a"))->close();
     co_await sleep_for(10s);
     EXPECT_EQ(get_record().owner, "a");
+    EXPECT_EQ(get_record().generation, generation);
     co_return co_await second->write(0, make_block(3));
   });
 }
@@ -112,17 +105,16 @@ TEST_F(OwnershipTest, ConcurrentClosesOnTwoGatewaysRelease) {
   });
 }
 
-TEST_F(OwnershipTest, KeepsOwnerWhoseLastConnectionIsInterruptedOnAnotherGateway) {
+TEST_F(OwnershipTest, KeepsOwnerWhoseLastConnectionIsInterrupted) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection writer = co_await connect(gateway, "a");
-    Connection idle = co_await connect(other, "a");
+    Connection idle = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
     co_await writer->close();
     idle.reset();
     co_await sleep_for(10s);
     EXPECT_EQ(get_record().owner, "a");
-    co_await (co_await connect(other, "a"))->close();
-    EXPECT_FALSE(get_record().has_owner());
+    EXPECT_THAT(co_await get_refusal(co_await connect(other, "b")), HasSubstr("is owned by a"));
     co_return {};
   });
 }
@@ -133,9 +125,9 @@ TEST_F(OwnershipTest, InterruptedOwnerReleasesOnlyAfterWritingAgain) {
     co_await (co_await connect(gateway, "a"))->close();
     EXPECT_EQ(get_record().owner, "a");
 
-    stop_controllers();
     const Connection reconnected = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await reconnected->write(0, make_block(2)));
+    stop_controllers();
     co_await reconnected->close();
     start_controllers();
     co_await sleep_for(kStartTime);
@@ -177,21 +169,51 @@ TEST_F(OwnershipTest, FencedOwnerWritesOnlyAfterUnfenceAndReconnection) {
   });
 }
 
-TEST_F(OwnershipTest, OwnersOpenThroughAnotherGatewayFencesNoWriter) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
-    Connection host = co_await connect(gateway, "a");
+TEST_F(OwnershipTest, OpenFencesOnlyAWriterWithoutAConnection) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const OpenOptions run = make_run_options();
+    Connection host = co_await connect_run(gateway, run);
     EVAC_CO_TRY(co_await host->write(0, make_block(1)));
     const Generation generation = get_record().generation;
-    // The writer has a connection during the first open, and none during the second.
-    for (int open_count = 0; open_count < 2; ++open_count) {
-      VolumeClient other(*client_network, {.controllers = cluster.get_controller_addresses()});
-      co_await (co_await connect(other, "a"))->close();
-      host.reset();
-      co_await sleep_for(kReportLifetime);
-    }
-    host = co_await connect(gateway, "a");
-    co_await sleep_for(100ms);
+    for (const char* client : {"a", "b"}) co_await (co_await connect(other, client))->close();
     EXPECT_EQ(get_record().generation, generation);
+
+    host.reset();
+    co_await sleep_for(100ms);
+    const TimePoint start_time = get_now();
+    co_await (co_await connect(other, "b"))->close();
+    EXPECT_LT((get_now() - start_time) / 1ms, 500);
+    EXPECT_GT(get_record().generation, generation);
+    EXPECT_EQ(get_record().owner, "a");
+    co_return co_await (co_await connect_run(gateway, run))->write(0, make_block(2));
+  });
+}
+
+TEST_F(OwnershipTest, OwnersHostEndsTheWriterOfASilentGatewayWithinFourSeconds) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    bool has_written = false;
+    std::optional<Result<void>> late_write;
+    Machine silent(simulator, fabric, "silent", [&](Network& network) -> Task<void> {
+      VolumeClient client(network, {.controllers = cluster.get_controller_addresses()});
+      const Connection writer = co_await connect(client, "a");
+      has_written = (co_await writer->write(0, make_block(1))).has_value();
+      co_await sleep_for(1s);
+      late_write = co_await writer->write(0, make_block(7));
+    });
+    while (!has_written) co_await sleep_for(1ms);
+    silent.pause_process();
+    const Generation generation = get_record().generation;
+    EXPECT_THAT(co_await get_refusal(co_await connect(gateway, "b")), HasSubstr("is owned by a"));
+    EXPECT_EQ(get_record().generation, generation);
+
+    const TimePoint start_time = get_now();
+    const Connection successor = co_await connect(gateway, "a");
+    EXPECT_LT((get_now() - start_time) / 1ms, 4000);
+    EVAC_CO_TRY(co_await successor->write(0, make_block(2)));
+    silent.resume_process();
+    while (!late_write) co_await sleep_for(1ms);
+    EXPECT_TRUE(!*late_write && late_write->error().code == ErrorCode::fenced);
+    EXPECT_EQ(co_await read_block(successor), 2);
     co_return {};
   });
 }
@@ -261,6 +283,7 @@ TEST_F(OwnershipTest, KeepsIdleOwnerThatOnlyOneControllerHears) {
     EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
     co_await sleep_for(80s);
     EXPECT_THAT(co_await get_refusal(co_await connect(other, "b")), HasSubstr("is owned by a"));
+    EXPECT_THAT(co_await get_refusal(co_await connect(other, "a")), HasSubstr("reconnect"));
     co_return co_await owner->write(0, make_block(2));
   });
 }

@@ -25,6 +25,33 @@ class ScriptedGatewaysTest : public ScriptedExtentTest {
     co_return (co_await gateway.open_volume("volume", {{.host = host}, is_read_only})).value();
   }
 
+  Task<Connection> connect_without_controllers(VolumeClient& gateway) {
+    stop_controllers();
+    const Connection connection = co_await connect(gateway, "a");
+    start_controllers();
+    co_await sleep_for(2 * kStartTime);
+    co_return connection;
+  }
+
+  /// Returns what `evac volume uri` prints for a new run of qemu on `host`.
+  OpenOptions make_run_options(std::string host = "a") const {
+    return {.client = {.host = std::move(host)}, .token = make_session_token(get_record())};
+  }
+
+  /// Opens the volume, or reconnects to it, with the options of a run.
+  static Task<Connection> connect_run(VolumeClient& gateway, OpenOptions options) {
+    co_return (co_await gateway.open_volume("volume", std::move(options))).value();
+  }
+
+  /// Returns the header of the requests of the record's activation, which belongs to `host`.
+  SessionHeader make_session_header(std::string host = "a") const {
+    const SessionState& state = get_record().sessions;
+    return {extent.volume,
+            {state.activation.value().token, state.last_claim},
+            state.activation->id,
+            {.host = std::move(host)}};
+  }
+
   /// Returns the last byte of block 0, or -1 after an error.
   static Task<int> read_block(Connection connection) {
     const auto chunks = co_await connection->read(0, kBlockSize);

@@ -1,0 +1,105 @@
+// A live migration moves a guest and its cache to a qemu whose token succeeds that of the source.
+
+#include "simulation/scripted_gateways.h"
+
+namespace evac::simulation::live_migration_test {
+namespace {
+
+using testing::HasSubstr;
+
+class LiveMigrationTest : public ScriptedGatewaysTest {
+ protected:
+  /// Returns what `evac volume uri --successor-of` prints for a destination on `host`.
+  OpenOptions make_successor_options(const OpenOptions& source, std::string host) const {
+    return {.client = {.host = std::move(host)},
+            .token = make_successor_token(get_record(), source.token)};
+  }
+};
+
+TEST_F(LiveMigrationTest, FirstWriteOfTheDestinationEndsTheSource) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    OpenOptions source_run = make_run_options();
+    for (const std::string host : {"a", "b"}) {
+      const Connection source = co_await connect_run(gateway, source_run);
+      EVAC_CO_TRY(co_await source->write(0, make_block(1)));
+      const OpenOptions destination_run = make_successor_options(source_run, host);
+      const Connection destination = co_await connect_run(other, destination_run);
+      EVAC_CO_TRY(co_await source->write(0, make_block(2)));
+      EXPECT_EQ(co_await read_block(destination), 2);
+      EVAC_CO_TRY(co_await destination->write(0, make_block(3)));
+      EXPECT_EQ(get_record().owner, host);
+      EXPECT_FALSE(co_await source->write(0, make_block(7)));
+      co_await source->close();
+      EXPECT_EQ(get_record().owner, host);
+      EXPECT_THAT(co_await get_refusal(co_await connect_run(gateway, source_run)),
+                  HasSubstr("refused"));
+      EXPECT_EQ(co_await read_block(destination), 3);
+      EVAC_CO_TRY(co_await destination->write(0, make_block(4)));
+      source_run = destination_run;
+    }
+    co_return {};
+  });
+}
+
+TEST_F(LiveMigrationTest, CancellationBeforeTheFirstWriteLeavesTheSourceUntouched) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const OpenOptions source_run = make_run_options();
+    const Connection source = co_await connect_run(gateway, source_run);
+    EVAC_CO_TRY(co_await source->write(0, make_block(1)));
+    const std::string expected_record = encode_value(get_record());
+    for (const bool is_closed : {false, true}) {
+      const Connection destination =
+          co_await connect_run(other, make_successor_options(source_run, "b"));
+      EXPECT_EQ(co_await read_block(destination), 1);
+      if (is_closed) co_await destination->close();
+    }
+    EXPECT_EQ(encode_value(get_record()), expected_record);
+    co_return co_await source->write(0, make_block(2));
+  });
+}
+
+TEST_F(LiveMigrationTest, GuestMigratesTwiceWithoutAWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    OpenOptions run = make_run_options();
+    EVAC_CO_TRY(co_await (co_await connect_run(gateway, run))->write(0, make_block(1)));
+    for (const char* host : {"b", "c", "d"}) {
+      run = make_successor_options(run, host);
+      EXPECT_EQ(co_await read_block(co_await connect_run(other, run)), 1);
+    }
+    co_return co_await (co_await connect_run(other, run))->write(0, make_block(2));
+  });
+}
+
+TEST_F(LiveMigrationTest, DestinationIsRefusedAfterAnotherWriter) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const OpenOptions source_run = make_run_options();
+    const Connection source = co_await connect_run(gateway, source_run);
+    EVAC_CO_TRY(co_await source->write(0, make_block(1)));
+    const Connection destination =
+        co_await connect_run(other, make_successor_options(source_run, "b"));
+    co_await source->close();
+    const Connection intermediate = co_await connect(gateway, "c");
+    EVAC_CO_TRY(co_await intermediate->write(0, make_block(2)));
+    co_await intermediate->close();
+    EXPECT_THAT(co_await get_refusal(destination), HasSubstr("another writer"));
+    co_return {};
+  });
+}
+
+TEST_F(LiveMigrationTest, FormerConnectionOfTheDestinationNeverOverwritesItsSuccessor) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const OpenOptions source_run = make_run_options();
+    EVAC_CO_TRY(co_await (co_await connect_run(gateway, source_run))->write(0, make_block(1)));
+    const OpenOptions destination_run = make_successor_options(source_run, "b");
+    const Connection former = co_await connect_run(gateway, destination_run);
+    const Connection later = co_await connect_run(other, destination_run);
+    EVAC_CO_TRY(co_await later->write(0, make_block(2)));
+    EXPECT_FALSE(co_await former->write(0, make_block(7)));
+    EXPECT_FALSE(former->get_connection_status());
+    EXPECT_EQ(co_await read_block(later), 2);
+    co_return co_await later->write(0, make_block(3));
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation::live_migration_test
