@@ -119,8 +119,8 @@ Task<Result<void>> BlockRegister::resolve_missing_blocks(const BlockOperation& r
       });
 }
 
-Task<Result<ResolveBlockRequest::Response>> BlockRegister::resolve_block(
-    uint64_t block_number, Generation generation) {
+Task<Result<ResolveBlockRequest::Response>> BlockRegister::resolve_block(uint64_t block_number,
+                                                                         Generation generation) {
   BlockOperation operation = start_operation(block_number, generation, false);
   co_return co_await retry_resolution(operation);
 }
@@ -129,8 +129,7 @@ Task<Result<ResolveBlockRequest::Response>> BlockRegister::retry_resolution(
     BlockOperation& operation) {
   co_return co_await retrier_.retry_attempts<ResolveBlockRequest::Response>(
       operation, [&](ReplicaRound& round) {
-        return request_resolution(round, context_, {{}, operation.index},
-                                  operation.failed_members);
+        return request_resolution(round, context_, {{}, operation.index}, operation.failed_members);
       });
 }
 
@@ -177,7 +176,8 @@ Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, ReadView view
 }
 
 Task<WriteOutcome> BlockRegister::write_run(uint64_t first_block_number, uint32_t block_count,
-   Version version, Buffer data, uint64_t sequence_number) {
+                                            Version version, Buffer data,
+                                            uint64_t sequence_number) {
   EVAC_CHECK(version.get_kind() == VersionKind::exclusive);
   BlockOperation operation = start_operation(first_block_number, version.get_generation(), true);
   operation.sequence_number = sequence_number;
@@ -185,10 +185,9 @@ Task<WriteOutcome> BlockRegister::write_run(uint64_t first_block_number, uint32_
   const WriteRangeRequest request{.blocks =
                                       make_run_blocks(operation.index, block_count, version, data)};
   bool can_be_stored = false;
-  const Result<void> result =
-      co_await retrier_.retry_attempts<void>(operation, [&](ReplicaRound& round) {
-        return attempt_write(operation, round, request, can_be_stored);
-      });
+  const Result<void> result = co_await retrier_.retry_attempts<void>(
+      operation,
+      [&](ReplicaRound& round) { return attempt_write(operation, round, request, can_be_stored); });
   if (result) co_return WriteAcknowledged{};
   if (can_be_stored) co_return WriteOutcomeUnknown{result.error()};
   co_return WriteRejected{result.error()};
@@ -228,7 +227,8 @@ Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, Repli
   while (!can_be_stored && std::ranges::any_of(round.get_failures(), is_rejection) &&
          !round.get_pending_disks().empty() && co_await round.wait_for_progress(deadline)) {
   }
-  can_be_stored |= std::cmp_less(std::ranges::count_if(round.get_failures(), is_rejection), recipients.size());
+  can_be_stored |=
+      std::cmp_less(std::ranges::count_if(round.get_failures(), is_rejection), recipients.size());
   co_return result;
 }
 

@@ -74,7 +74,8 @@ bool SessionStateMachine::start_activation() {
 
 void SessionStateMachine::complete_activation(Uuid activation_id, const SessionResponse& response) {
   if (has_ended()) return;
-  EVAC_CHECK(state_ == State::opening || (state_ == State::inactive && scope_ == TokenScope::local));
+  EVAC_CHECK(state_ == State::opening ||
+             (state_ == State::inactive && scope_ == TokenScope::local));
   const SessionOutcome outcome = response.decision.outcome;
   if (outcome == SessionOutcome::superseded) return;
   const bool is_standby = outcome == SessionOutcome::standby && state_ == State::opening;

@@ -162,8 +162,9 @@ struct VolumeClient::State {
         sender.source_host = co_await network.find_source_host(controller.get_address());
       }
       const uint64_t change_count = context.reports.get_change_count();
-      const ReportSessionsRequest request{context.instance, list_sessions(), context.is_polled,
-                                          context.hosts, get_revocation_digest(), ++context.report_sequence_number};
+      const ReportSessionsRequest request{
+          context.instance, list_sessions(),         context.is_polled,
+          context.hosts,    get_revocation_digest(), ++context.report_sequence_number};
       const TimePoint send_time = get_now();
       const auto response = co_await controller.call(request);
       if (response) {
@@ -277,10 +278,10 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
                                                                 OpenOptions options) {
   // The session is the same with and without a UUID.
   const std::optional<Uuid> expected_uuid = std::exchange(options.volume_uuid, {});
-  const auto response = co_await get_controllers().call(
-      OpenVolumeRequest{name, options.is_read_only, options.client,
-                        state_->get_revocation_digest()},
-      state_->choose_lookup_timeout(name, options));
+  const auto response =
+      co_await get_controllers().call(OpenVolumeRequest{name, options.is_read_only, options.client,
+                                                        state_->get_revocation_digest()},
+                                      state_->choose_lookup_timeout(name, options));
   if (response) {
     EVAC_CO_TRY(state_->bind_cluster(response->cluster.id));
     if (!VolumeLayout::is_valid(response->cluster, response->volume)) {
@@ -300,7 +301,8 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   }
 
   OpenedVolume& volume = state_->get_volume(name);
-  const Uuid uuid = compute_volume_uuid(*state_->binding->get_cluster_id(), volume.cached->get_record());
+  const Uuid uuid =
+      compute_volume_uuid(*state_->binding->get_cluster_id(), volume.cached->get_record());
   if (expected_uuid && expected_uuid != uuid) {
     co_return make_error(ErrorCode::not_found,
                          "the name '{}' now belongs to another volume: uuid={} instead of {}", name,
@@ -315,9 +317,11 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   }
   if (response) {
     // Entries that fail to load here are looked up by the requests that need them.
-    std::ignore = co_await session->get_blocks().preload_map(handle->get_size(), response->revision);
+    std::ignore =
+        co_await session->get_blocks().preload_map(handle->get_size(), response->revision);
     // The fence of a controller without a report of this connection would not wait for it.
-    if (!options.is_read_only && !options.is_query) co_await state_->context.reports.wait_for_reports();
+    if (!options.is_read_only && !options.is_query)
+      co_await state_->context.reports.wait_for_reports();
   }
   co_return handle;
 }

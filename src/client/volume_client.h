@@ -63,8 +63,8 @@ class VolumeClient {
                std::shared_ptr<ClusterBinding> binding = std::make_shared<ClusterBinding>());
   ~VolumeClient();
 
-  /// Works without controllers for a volume opened before, if its replicas confirm that it still has
-  /// `name`, unless a token needs its activation. A handle reads only while its volume has that
+  /// Works without controllers for a volume opened before, if its replicas confirm that it still
+  /// has `name`, unless a token needs its activation. A handle reads only while its volume has that
   /// name.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name, OpenOptions options = {});
 

@@ -147,8 +147,8 @@ Task<Result<void>> VolumeHandle::write_runs(Request& request, RunList runs, Buff
         if (index >= kRunsInParallel) request.restart_timeout();
         const ByteRange run = runs[index];
         const BlockRange range = make_block_range(run);
-        EVAC_CO_TRY(co_await session_->write_patch(connection_,
-            get_first_block(run),
+        EVAC_CO_TRY(co_await session_->write_patch(
+            connection_, get_first_block(run),
             {range.offset, range.length,
              data.empty() ? data : data.slice(run.offset - runs[0].offset, run.length)}));
         record_progress(request, true);
@@ -182,7 +182,8 @@ Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) 
 
 Task<Result<void>> VolumeHandle::zero_extent_range(Request& request, ExtentRange range,
                                                    ByteRange bytes) {
-  const std::vector<bool> is_zeroed = EVAC_CO_TRY(co_await session_->zero_blocks(connection_, range));
+  const std::vector<bool> is_zeroed =
+      EVAC_CO_TRY(co_await session_->zero_blocks(connection_, range));
   record_progress(request, is_shared());
   RunList runs;
   ByteRange contiguous;

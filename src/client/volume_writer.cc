@@ -371,12 +371,16 @@ std::optional<Buffer> VolumeWriter::take_cached_block(uint64_t block_number) {
   if (saved == cached_blocks_.end()) return std::nullopt;
   std::optional<Buffer> data;
   // An accepted loss replaces the contents of an extent.
-  if (saved->epoch == blocks_.get_epoch(block_number) && saved->generation == state_.get_generation()) {data = std::move(saved->data);}
+  if (saved->epoch == blocks_.get_epoch(block_number) &&
+      saved->generation == state_.get_generation()) {
+    data = std::move(saved->data);
+  }
   cached_blocks_.erase(saved);
   return data;
 }
 
-Task<Result<Buffer>> VolumeWriter::merge_patches(uint64_t block_number, const Batch& batch, Generation generation) {
+Task<Result<Buffer>> VolumeWriter::merge_patches(uint64_t block_number, const Batch& batch,
+                                                 Generation generation) {
   std::span<const BlockPatch> patches(batch.patches.data(), batch.patches.size());
   Buffer base;
   if (covers_block(patches.front())) {

@@ -196,8 +196,7 @@ class Server::Worker {
       if (volume && options.is_query) co_await (*volume)->close();
       // It must exist before the client can send a request.
       auto write_order =
-          volume ? create_write_order(requested_export->get_name(), **volume, options)
-                 : nullptr;
+          volume ? create_write_order(requested_export->get_name(), **volume, options) : nullptr;
       const auto features = EVAC_CO_TRY(co_await negotiation.answer_export_request(volume));
       if (features) co_return Selection{*volume, *features, std::move(write_order)};
     }

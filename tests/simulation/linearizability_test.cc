@@ -71,7 +71,7 @@ TEST(LinearizabilityTest, RejectsLostPartialWriteAndTornWrite) {
 
 TEST(LinearizabilityTest, RejectsFailedWriteThatReplacesALaterOne) {
   const std::vector history = {make_failed_write(1, 1, 2), make_write(2, 3, 4), make_read(2, 5, 6),
-                         make_read(1, 7, 8)};
+                               make_read(1, 7, 8)};
   EXPECT_FALSE(is_linearizable(history));
 }
 

@@ -29,8 +29,9 @@ class OwnershipMonitorTest : public testing::Test {
 
   Connection& connect_cache(OwnershipMonitor::Cache& cache, SessionToken token = {TokenId{1}},
                             std::string host = "owner") {
-    Connection& connection = monitor.add_connection(
-        cache, std::move(host), std::move(token), monitor.get_state_index(volume.id), volume.generation);
+    Connection& connection =
+        monitor.add_connection(cache, std::move(host), std::move(token),
+                               monitor.get_state_index(volume.id), volume.generation);
     cache.connection_number = connection.number;
     return connection;
   }
@@ -63,7 +64,8 @@ class OwnershipMonitorTest : public testing::Test {
   Duration time_{};
 
  protected:
-  VolumeRecord volume{.id = VolumeId{1}, .name = "volume", .size_bytes = kBlockSize, .owner = "owner"};
+  VolumeRecord volume{
+      .id = VolumeId{1}, .name = "volume", .size_bytes = kBlockSize, .owner = "owner"};
   OwnershipMonitor monitor{simulator_, map_};
 };
 

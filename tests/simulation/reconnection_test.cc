@@ -56,8 +56,7 @@ TEST_F(ReconnectionTest, EvictedOwnerEndsWriting) {
     EVAC_CO_TRY(co_await (co_await connect(other, "b"))->write(0, make_block(1)));
     co_await fence_volume(other);
     EXPECT_THAT(co_await get_refusal(co_await connect_run(gateway, run)), HasSubstr("refused"));
-    co_return co_await write_and_close(
-        co_await connect_run(gateway, make_run_options()));
+    co_return co_await write_and_close(co_await connect_run(gateway, make_run_options()));
   });
 }
 

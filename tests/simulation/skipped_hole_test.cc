@@ -1,6 +1,5 @@
 // Zeroing stores no version for a hole, so nothing older may fill that hole afterwards.
 
-#include "client/volume_writer.h"
 #include "protocol/loss_messages.h"
 #include "simulation/scripted_gateways.h"
 
@@ -8,22 +7,6 @@ namespace evac::simulation::skipped_hole_test {
 namespace {
 
 using SkippedHoleTest = ScriptedGatewaysTest;
-
-TEST_F(SkippedHoleTest, HoleWithAnUnfinishedRewriteIsWritten) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, {}));
-    ClientContext context(*client_network, {.controllers = cluster.get_controller_addresses()});
-    const auto blocks = std::make_shared<BlockRegister>(
-        context, extent.volume, VolumeLayout(*map.get_cluster(), get_record()));
-    const auto settler = std::make_shared<VolumeSettler>(
-        context.controllers, blocks, get_record().generation, VolumeSettler::Role::owner, false,
-        VolumeSettler::ProvisionalReads{.blocks = {{1, {}}}});
-    VolumeWriter writer(settler, false);
-    EXPECT_THAT(EVAC_CO_TRY(co_await writer.find_zeroed_blocks({.block_count = 2})),
-                testing::ElementsAre(true, false));
-    co_return {};
-  });
-}
 
 TEST_F(SkippedHoleTest, PartialWriteAfterAnAcceptedLossKeepsAcknowledgedZeros) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {

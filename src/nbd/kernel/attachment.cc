@@ -104,10 +104,11 @@ Task<Result<std::shared_ptr<Volume>>> open_device_volume(VolumeClient& client,
   }
   if (!identity) identity = make_device_identity(lookup.cluster, lookup.volume);
   // The attachment's lock admits one process for each device.
-  const OpenOptions open_options{.is_read_only = options.is_read_only,
-                           .volume_uuid = compute_volume_uuid(lookup.cluster.id, lookup.volume),
-                           .token = identity->get_token(lookup.volume),
-                           .is_local_token = true};
+  const OpenOptions open_options{
+      .is_read_only = options.is_read_only,
+      .volume_uuid = compute_volume_uuid(lookup.cluster.id, lookup.volume),
+      .token = identity->get_token(lookup.volume),
+      .is_local_token = true};
   EVAC_CO_TRY(check_device_volume(format_backend(*identity), lookup));
   co_return co_await client.open_volume(options.volume_name, open_options);
 }

@@ -19,7 +19,8 @@ SessionToken DeviceIdentity::get_token(const VolumeRecord& volume) const {
   // The age of the cache is unknown, so it is valid only if its host was the last writer, or if
   // nobody has ever written.
   const TokenId last_writer = volume.sessions.last_writer;
-  return {last_writer != TokenId::none ? last_writer : make_session_token(volume).id, kInitialClaim};
+  return {last_writer != TokenId::none ? last_writer : make_session_token(volume).id,
+          kInitialClaim};
 }
 
 DeviceIdentity make_device_identity(const ClusterRecord& cluster, const VolumeRecord& volume) {

@@ -116,7 +116,8 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
   }
   const bool is_reconnecting =
       options.program == NbdProgram::qemu || options.program == NbdProgram::qemu_system;
-  if (options.source_export && (options.program != NbdProgram::qemu_system || options.is_read_only)) {
+  if (options.source_export &&
+      (options.program != NbdProgram::qemu_system || options.is_read_only)) {
     return make_error(ErrorCode::invalid_argument,
                       "--successor-of needs --program qemu-system, and excludes --read-only");
   }

@@ -167,10 +167,11 @@ std::vector<Operation> truncate_history(std::vector<Operation> operations, Durat
 }  // namespace
 
 std::string format_operation(const Operation& operation) {
-  return fmt::format("{} segments={}..{} value={} start={:.6f} end={:.6f} successful={} connection={}",
-                     operation.is_write ? "write" : "read", operation.range.first,
-                     operation.range.end, operation.value, to_seconds(operation.start),
-                     to_seconds(operation.end), operation.is_successful, operation.connection_number);
+  return fmt::format(
+      "{} segments={}..{} value={} start={:.6f} end={:.6f} successful={} connection={}",
+      operation.is_write ? "write" : "read", operation.range.first, operation.range.end,
+      operation.value, to_seconds(operation.start), to_seconds(operation.end),
+      operation.is_successful, operation.connection_number);
 }
 
 Result<void> check_linearizability(std::vector<Operation> operations) {

@@ -61,7 +61,7 @@ Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
     }
     const bool may_write =
         session->may_write() && (volume.record.is_shared || volume.writer_index == client_index ||
-                                (session->has_written && !session->is_fenced));
+                                 (session->has_written && !session->is_fenced));
     Task<Result<void>> request = execute_request(
         *session, draw_request(volume, may_write && random.draw_bool(plan_.write_probability)));
     const bool is_cancelled = random.draw_bool(plan_.cancel_probability);
@@ -110,7 +110,9 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
   uint64_t length = 0;
   for (size_t index = 0; index < request.block_count; ++index) {
     Operation& operation = volume.histories[request.first_block + index].emplace_back();
-    operation = {.is_write = request.is_write, .start = simulator_.get_elapsed(), .connection_number = session.connection.number};
+    operation = {.is_write = request.is_write,
+                 .start = simulator_.get_elapsed(),
+                 .connection_number = session.connection.number};
     if (index == 0) operation.range.first = request.first_segment;
     if (index + 1 == request.block_count) operation.range.end = request.end_segment;
     if (request.is_write && !request.is_trim) operation.value.fill(++last_write_id_);
@@ -198,7 +200,8 @@ void Workload::check_error(Session& session, const Request& request, const Error
                            (error.code == ErrorCode::io_error || error.code == ErrorCode::no_space);
   const bool is_unavailable = is_transient(error.code) || lacks_space;
   session.is_fenced |= is_fenced;
-  if (is_fenced || is_disconnected || volume.is_deleted || (is_unavailable && !is_success_required)) return;
+  if (is_fenced || is_disconnected || volume.is_deleted || (is_unavailable && !is_success_required))
+    return;
   simulator_.report_failure(fmt::format("request failed: volume={} block={} is_write={}: {}",
                                         volume.record.id, request.first_block, request.is_write,
                                         error.message));

@@ -76,7 +76,8 @@ Task<Workload::SessionResult> Workload::start_session(const Client& client, bool
 Task<Result<VolumeRecord>> Workload::query_record(const Client& client) {
   const auto listing = EVAC_CO_TRY(
       co_await client.client.get_controllers().call(ListVolumesRequest{}, kSessionRequestTimeout));
-  const auto volume = std::ranges::find(listing.volumes, client.volume.record.id, &VolumeRecord::id);
+  const auto volume =
+      std::ranges::find(listing.volumes, client.volume.record.id, &VolumeRecord::id);
   if (volume != listing.volumes.end()) co_return *volume;
   co_return make_error(ErrorCode::not_found, "volume={} was deleted", client.volume.record.id);
 }

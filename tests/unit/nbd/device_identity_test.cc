@@ -31,8 +31,8 @@ TEST(ExportNameTest, MalformedTokenSelectsNoVolume) {
   EXPECT_EQ(name.token.limit, Generation{17});
   EXPECT_EQ(parse_export_name(prefix + ".17.5").token.id, TokenId{5});
   EXPECT_EQ(parse_export_name(prefix + ".17.5.6").token.predecessors, std::vector{TokenId{6}});
-  for (const char* suffix :
-       {".17.", ".17.0", ".0.5", ".17.5.5.5.5", ".", ".0", ".17x", ".-1", ".99999999999999999999"}) {
+  for (const char* suffix : {".17.", ".17.0", ".0.5", ".17.5.5.5.5", ".", ".0", ".17x", ".-1",
+                             ".99999999999999999999"}) {
     EXPECT_EQ(parse_export_name(prefix + suffix).volume_name, prefix + suffix);
   }
 }
