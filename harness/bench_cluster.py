@@ -42,9 +42,9 @@ class BenchCluster(Cluster):
             subprocess.run(self.make_command("cluster", "down"), capture_output=True)
 
     @contextlib.contextmanager
-    def start_load(self, **flags: object) -> Iterator[subprocess.Popen[str]]:
+    def start_load(self, *arguments: object, **flags: object) -> Iterator[subprocess.Popen[str]]:
         """Runs `evac bench` until the exit, and raises an error if a request failed."""
-        command = self.make_command("bench", duration="24h", quiet=True, **flags)
+        command = self.make_command("bench", *arguments, duration="24h", quiet=True, **flags)
         process = subprocess.Popen(
             command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
         )

@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import time
+import zlib
 from dataclasses import astuple, dataclass
 from pathlib import Path
 
@@ -15,13 +16,15 @@ from numpy.typing import NDArray
 from harness.bench_cluster import BenchCluster
 from harness.cluster import BLOCK_SIZE, GIB, MIB, JsonObject
 
-DISKS_PER_SERVER = 5
+RACK_COUNT = 6
 DISKS_PER_VOLUME = 3
 STORM_DIVISOR = 30
 # Clients use one block in this many, in every extent.
 WORKING_SET_STRIDE = 128
 # One block in this many is rewritten after the fill.
 REWRITE_STRIDE = 17
+# Of the capacity of each disk, if `Shape.is_full`.
+FULL_SHARE = 0.75
 # A host that is still providing the memory of new servers can delay their heartbeats.
 START_SECONDS = 15
 # The defaults of `evac volume create`.
@@ -37,6 +40,15 @@ class Shape:
     base_port: int
     # None for 1/30 of the disks.
     flagged_count: int | None = None
+    disks_per_server: int = 5
+    thread_count: int = 1
+    # The size of each server's flash log device; 0 for none.
+    flash_mib: int = 0
+    # Fills every extent, instead of only those of the flagged disks.
+    is_full: bool = False
+
+    def get_server_count(self) -> int:
+        return self.disk_count // self.disks_per_server
 
     def get_extent_count(self) -> int:
         """Of each volume."""
@@ -79,12 +91,14 @@ def list_extents(cluster: BenchCluster, shape: Shape) -> list[list[JsonObject]]:
 def select_flagged_disks(cluster: BenchCluster, shape: Shape) -> list[str]:
     """The disks differ in rack and firmware, so that some extents have several flagged copies."""
     ids_by_path = {Path(disk["path"]): key for key, disk in cluster.get_disks_by_id().items()}
+    server_count = shape.get_server_count()
+    patterns = [
+        f"storage-{index % server_count}/*/slot-{index % shape.disks_per_server}.img"
+        for index in range(shape.flagged_count or max(round(shape.disk_count / STORM_DIVISOR), 1))
+    ]
     return [
-        next(
-            key for path, key in ids_by_path.items()
-            if path.match(f"storage-{index}/*/slot-{index % DISKS_PER_SERVER}.img")
-        )
-        for index in range(shape.flagged_count or max(shape.disk_count // STORM_DIVISOR, 1))
+        next(key for path, key in ids_by_path.items() if path.match(pattern))
+        for pattern in patterns
     ]
 
 
@@ -107,10 +121,10 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
         raise RuntimeError(f"disks were unavailable during placement: {extent_counts=}")
     flagged_ids = set(select_flagged_disks(cluster, shape))
     volumes = list_extents(cluster, shape)
-    for name, block_stride, is_for_all in (
-        ("flagged", 1, False), ("rewritten", REWRITE_STRIDE, False),
-        ("working-set", WORKING_SET_STRIDE, True),
-    ):
+    passes = [("flagged", 1, shape.is_full), ("rewritten", REWRITE_STRIDE, shape.is_full)]
+    if not shape.is_full:
+        passes.append(("working-set", WORKING_SET_STRIDE, True))
+    for name, block_stride, is_for_all in passes:
         ranges = [
             [
                 block_range for index, extent in enumerate(extents)
@@ -132,17 +146,21 @@ def copy_directory(source: Path, destination: Path) -> None:
 
 def prepare_image(cluster: BenchCluster, shape: Shape, parent_directory: Path) -> Path:
     """Returns the directory of the image, which is created if it is missing."""
-    name = "-".join(map(str, astuple(shape)))
+    # Programs differ in their disk format.
+    name = "-".join(map(str, [*astuple(shape), zlib.crc32(bytes(cluster.binary))]))
     image_directory = parent_directory / name
     if image_directory.exists():
         return image_directory
     shutil.rmtree(cluster.directory, ignore_errors=True)
     cluster.directory.mkdir(parents=True)
+    disk_mib = round(1024 * shape.disk_gib / (FULL_SHARE if shape.is_full else 0.5))
+    flash_flags = {"flash_size": f"{shape.flash_mib}MiB"} if shape.flash_mib else {}
     with cluster.start_processes(
-        servers=shape.disk_count // DISKS_PER_SERVER, disks_per_server=DISKS_PER_SERVER, threads=1,
-        racks=6, disk_model="nearline", compact_disks=True, disk_size=f"{2 * shape.disk_gib}GiB",
+        servers=shape.get_server_count(), disks_per_server=shape.disks_per_server,
+        threads=shape.thread_count, racks=min(shape.get_server_count(), RACK_COUNT),
+        disk_model="nearline", compact_disks=True, disk_size=f"{disk_mib}MiB",
         extent_size=f"{shape.extent_size // 1024}KiB", grace_period="10m",
-        base_port=shape.base_port,
+        base_port=shape.base_port, **flash_flags,
     ):
         cluster.run_json("sim", "timing", "off")
         # Only the flagged disks are full, which rebalancing would correct during the baseline.

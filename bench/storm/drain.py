@@ -7,14 +7,16 @@ import numpy as np
 
 from harness.bench_cluster import BenchCluster
 from harness.cluster import BLOCK_SIZE, MIB, JsonObject
-from harness.image import DISKS_PER_SERVER, Shape, list_extents
+from harness.image import Shape, list_extents
 from harness.request_trace import Mask, RequestTrace
 from host import read_resident_bytes
 
 SAMPLE_SECONDS = 0.5
 MAP_SAMPLE_SECONDS = 10
 WINDOW_SECONDS = 10
-COUNTED_SHARE = 0.9
+# A p99 may exceed its idle value by this factor, or by this time.
+LATENCY_RATIO = 1.25
+LATENCY_ALLOWANCE_MS = 5
 
 
 @dataclass
@@ -49,19 +51,25 @@ class Drain:
             self.copied_bytes.append((block_count - initial_count) * BLOCK_SIZE)
             self.is_complete = all(disks[key]["extent_count"] == 0 for key in self.flagged_ids)
             for process_id, initial_bytes in initial_memory.items():
-                growth = (read_resident_bytes(process_id) - initial_bytes) / DISKS_PER_SERVER
-                self.memory_bytes = max(self.memory_bytes, growth)
+                growth = read_resident_bytes(process_id) - initial_bytes
+                self.memory_bytes = max(self.memory_bytes, growth / self.shape.disks_per_server)
             if self.times[-1] - self.times[0] >= (len(self.maps) + 0.5) * MAP_SAMPLE_SECONDS:
                 self.maps.append((time.time(), list_extents(cluster, self.shape)))
 
-    def get_counted_end_time(self) -> float:
-        # A block that was copied again after a client's write counts once.
-        repeated_bytes = max(self.copied_bytes[-1] - self.total_bytes, 0)
-        counted_bytes = COUNTED_SHARE * self.total_bytes + repeated_bytes
-        return float(np.interp(counted_bytes, self.copied_bytes, self.times))
+    def compute_completion_figures(self) -> JsonObject:
+        """A drain that was cut off has the rate 0, because its read-backs are outstanding."""
+        copy_end_time = self.times[self.copied_bytes.index(self.copied_bytes[-1])]
+        healthy_count = self.shape.disk_count - len(self.flagged_ids)
+        megabytes = self.total_bytes / healthy_count / 1e6 if self.is_complete else 0
+        figures: JsonObject = {}
+        for suffix, end_time in (("", self.times[-1]), ("_to_three_copies", copy_end_time)):
+            seconds = max(end_time - self.times[0], SAMPLE_SECONDS)
+            figures[f"rate{suffix}"] = round(megabytes / seconds, 2)
+            figures[f"seconds{suffix}"] = round(seconds)
+        return figures
 
-    def get_rate(self, start_time: float, end_time: float) -> float:
-        """Returns MB/s per healthy disk."""
+    def get_flush_rate(self, start_time: float, end_time: float) -> float:
+        """Returns MB/s per healthy disk. It omits the read-back, so it exceeds the drain's rate."""
         first, last = np.interp([start_time, end_time], self.times, self.copied_bytes)
         unique_share = min(self.total_bytes / max(self.copied_bytes[-1], 1), 1)
         disk_seconds = (self.shape.disk_count - len(self.flagged_ids)) * (end_time - start_time)
@@ -91,12 +99,12 @@ class Drain:
         return is_moving, is_on_target
 
     def compute_series(self, trace: RequestTrace) -> JsonObject:
-        """Returns the rate and the p99 of each window, from before the drain to its end."""
+        """Returns the flush rate and the p99 of each window, from before the drain on."""
         starts = [self.times[0] - WINDOW_SECONDS * count for count in (2, 1)]
         windows = [(start, start + WINDOW_SECONDS) for start in starts + self.get_window_starts()]
         return {
             "seconds": [round(start - self.times[0]) for start, _ in windows],
-            "rate": [self.get_rate(*window) for window in windows],
+            "flush_rate": [self.get_flush_rate(*window) for window in windows],
             "p99_ms": [
                 trace.get_percentiles(trace.select_interval(*window), 99) for window in windows
             ],
@@ -104,21 +112,31 @@ class Drain:
 
     def compute_figures(self, trace: RequestTrace, baseline_start_time: float) -> JsonObject:
         """Pairs are for reads and writes."""
-        start_time, end_time = self.times[0], self.get_counted_end_time()
+        start_time, end_time = self.times[0], self.times[-1]
         baseline = trace.select_interval(baseline_start_time, start_time - 0.5)
         during = trace.select_interval(start_time, end_time)
         is_moving, is_on_target = self.select_affected_requests(trace)
+        first_window = trace.select_interval(start_time, start_time + WINDOW_SECONDS)
+        limits = [
+            max(LATENCY_RATIO * value, value + LATENCY_ALLOWANCE_MS)
+            for value in trace.get_percentiles(baseline, 99)
+        ]
+
+        def get_limit_shares(mask: Mask) -> list[float]:
+            values = trace.get_percentiles(mask, 99)
+            return [round(value / limit, 3) for value, limit in zip(values, limits)]
+
         window_ratios = [
             trace.get_ratios(trace.select_interval(start, start + WINDOW_SECONDS), baseline)
             for start in self.get_window_starts()
         ]
-        figures: JsonObject = {
-            "rate": self.get_rate(start_time, end_time),
-            "seconds": round(end_time - start_time),
-            "rate_at_10s": self.get_rate(start_time + 6, start_time + 10),
+        return self.compute_completion_figures() | {
+            "flush_rate_at_10s": self.get_flush_rate(start_time + 6, start_time + 10),
             "baseline_p99_ms": trace.get_percentiles(baseline, 99),
             "p99_ms": trace.get_percentiles(during, 99),
             "p99_ratio": trace.get_ratios(during, baseline),
+            "p99_limit_share": get_limit_shares(during),
+            "first_window_limit_share": get_limit_shares(first_window),
             "p50_ratio": trace.get_ratios(during, baseline, 50),
             "p999_ratio": trace.get_ratios(during, baseline, 99.9),
             "worst_window_ratio": np.max(window_ratios, axis=0).tolist(),
@@ -127,7 +145,3 @@ class Drain:
             "maximum_ms": trace.get_percentiles(during, 100),
             "memory_mib_per_disk": round(self.memory_bytes / MIB),
         }
-        if self.is_complete:
-            figures["rate_to_last_cutover"] = self.get_rate(start_time, self.times[-1])
-            figures["seconds_to_last_cutover"] = round(self.times[-1] - start_time)
-        return figures

@@ -16,7 +16,7 @@ def write_plot(results: list[JsonObject], path: Path) -> None:
         for label, values in zip(("read", "write"), zip(*series["p99_ms"])):
             latency_axes.step(series["seconds"], values, where="post", label=label)
         latency_axes.legend()
-        rate_axes.step(series["seconds"], series["rate"], where="post")
-        for axes, label in ((latency_axes, "client p99, ms"), (rate_axes, "MB/s per healthy disk")):
+        rate_axes.step(series["seconds"], series["flush_rate"], where="post")
+        for axes, label in ((latency_axes, "client p99, ms"), (rate_axes, "flushed MB/s per disk")):
             axes.set(title=result["scenario"], xlabel="seconds", ylabel=label, ylim=(0, None))
     figure.savefig(path)

@@ -5,6 +5,8 @@ The exit status is 1 if a scenario misses a target. A wrong read or a failed req
 """
 
 import argparse
+import dataclasses
+import itertools
 import json
 import os
 import platform
@@ -22,6 +24,9 @@ from plot import write_plot
 from scenarios import SCENARIOS, RunOptions, run_scenario
 
 NAMES = [*SCENARIOS, "block-moves"]
+THREADS_PER_SERVER = 4
+# Gives a disk of mixed-sizes enough extents for an even placement.
+FULL_EXTENT_SIZE = 128 * MIB
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 
 
@@ -30,17 +35,21 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("--scenarios", nargs="*", choices=NAMES, default=NAMES, help="none only creates the image")
+    add("--scenarios", nargs="+", choices=NAMES, default=NAMES, help="drains to run")
     add("--repeats", type=int, default=1, help="runs of each scenario")
     add("--output-directory", type=Path, default=REPOSITORY_ROOT / "build/storm", help="results")
     add("--binary", type=Path, default=REPOSITORY_ROOT / "build/bin/evac", help="the program")
+    add("--other-binary", type=Path, help="runs before each run of --binary, without flash")
     add("--directory", type=Path, default="/dev/shm/evac-storm", help="keeps the filled images")
-    add("--disk-count", type=int, default=120, help="a multiple of 30")
-    add("--disk-gib", type=int, default=160, help="data on each flagged disk")
+    add("--disk-count", type=int, default=120, help="a multiple of --disks-per-server")
+    add("--disks-per-server", type=int, default=20, help="on up to four threads")
+    add("--flash-mib", type=int, default=0, help="size of each server's flash log device")
+    add("--disk-gib", type=int, default=256, help="data on each flagged disk")
+    add("--full-disk-gib", type=int, default=16, help="data on every disk for mixed-sizes")
     add("--extent-mib", type=int, default=1024, help="extent size")
     # Scrubbing starts after a minute, and would raise a longer baseline.
     add("--baseline-seconds", type=float, default=25, help="measured time before the flags")
-    add("--drain-timeout", type=float, default=1800, help="seconds after which a drain is cut off")
+    add("--drain-timeout", type=float, default=3600, help="seconds after which a drain is cut off")
     add("--sample-verification", action="store_true", help="reads back one moved block in 17")
     add("--base-port", type=int, default=10800, help="first of 500 ports")
     return parser.parse_args()
@@ -55,35 +64,49 @@ def list_misses(result: JsonObject) -> list[str]:
     ]
 
 
+def make_shape(arguments: argparse.Namespace, name: str, binary: Path) -> Shape:
+    shape = Shape(
+        arguments.disk_count, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port,
+        disks_per_server=arguments.disks_per_server,
+        thread_count=min(arguments.disks_per_server, THREADS_PER_SERVER),
+        flash_mib=arguments.flash_mib if binary == arguments.binary else 0,
+    )
+    if name not in SCENARIOS or not SCENARIOS[name].has_mixed_sizes:
+        return shape
+    return dataclasses.replace(
+        shape, disk_gib=arguments.full_disk_gib, extent_size=FULL_EXTENT_SIZE, is_full=True
+    )
+
+
 def run_scenarios() -> int:
     arguments = parse_arguments()
     directory = arguments.directory.resolve()
-    cluster = BenchCluster(arguments.binary.resolve(), directory / "run" / "current")
-    shape = Shape(
-        arguments.disk_count, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port
-    )
+    binaries = [binary for binary in (arguments.other_binary, arguments.binary) if binary]
     options = RunOptions(
-        arguments.baseline_seconds, arguments.drain_timeout, arguments.sample_verification
+        arguments.baseline_seconds, arguments.drain_timeout, arguments.sample_verification,
+        arguments.binary.resolve(),
     )
-    if arguments.scenarios != ["block-moves"]:
-        image_directory = prepare_image(cluster, shape, directory / "images")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     results: list[JsonObject] = []
     document = {
-        "format": "evac-storm-results-2",
+        "format": "evac-storm-results-3",
         "arguments": sys.argv[1:],
         "machine": {"cores": os.cpu_count(), "platform": platform.platform()},
         "results": results,
     }
-    for name in arguments.scenarios * arguments.repeats:
+    for name, binary in itertools.product(arguments.scenarios * arguments.repeats, binaries):
+        cluster = BenchCluster(binary.resolve(), directory / "run" / "current")
+        shape = make_shape(arguments, name, binary)
         if name in SCENARIOS:
+            image_directory = prepare_image(cluster, shape, directory / "images")
             result = run_scenario(SCENARIOS[name], cluster, shape, image_directory, options)
         else:
             result = run_block_moves(cluster, shape.base_port)
         shutil.rmtree(cluster.directory)
-        results.append({"scenario": name, "misses": list_misses(result)} | result)
+        misses = list_misses(result) if binary == arguments.binary else []
+        results.append({"scenario": name, "binary": str(binary), "misses": misses} | result)
         figures = " ".join(f"{key}={value}" for key, value in result["figures"].items())
-        print(f"{name}: {figures}\n  missed: {list_misses(result)}", flush=True)
+        print(f"{name} on {binary}: {figures}\n  missed: {misses}", flush=True)
         (arguments.output_directory / "results.json").write_text(json.dumps(document, indent=1))
     if plotted := [result for result in results if "series" in result]:
         write_plot(plotted, arguments.output_directory / "results.svg")

@@ -1,6 +1,7 @@
 """The drains of the benchmark, and the figures that each must reach."""
 
 import contextlib
+import math
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,19 +16,32 @@ from host import measure_host
 
 OPERATIONS_PER_DISK = 27.5
 SETTLING_SECONDS = 5
+GATEWAY_COUNT = 2
+LATENCY_MAXIMUMS: JsonObject = {"p99_limit_share": 1, "first_window_limit_share": 1}
+MIXED_SIZE_FLAGS: JsonObject = {
+    "minimum_request_size": "4KiB", "request_size": "1MiB", "trim_share": 0.1, "burst_factor": 3,
+}
+
+# MB/s, and the read and write p99 in ms.
+Targets = tuple[float, float, float]
 
 
 @dataclass(frozen=True)
 class Scenario:
     # By the name of a figure: one limit, or one for reads and one for writes.
     minimums: JsonObject
-    maximums: JsonObject = field(default_factory=lambda: {"p99_ratio": 1.25})
+    maximums: JsonObject = field(default_factory=LATENCY_MAXIMUMS.copy)
+    # Replaces both on servers with a flash device.
+    flash_limits: tuple[JsonObject, JsonObject] | None = None
     disk_model: str = "nearline"
     load_factor: float = 1
     disturbance: disturbances.Disturbance | None = None
     # None for 1/30 of the disks.
     flagged_count: int | None = None
     command: str = "disk drain"
+    timeout: float = math.inf
+    # Needs an image with `Shape.is_full`.
+    has_mixed_sizes: bool = False
 
 
 @dataclass(frozen=True)
@@ -36,28 +50,32 @@ class RunOptions:
     drain_timeout: float
     # Verifies only the rewritten blocks of the moved extents.
     is_verification_sampled: bool
+    # Generates the load, whichever program the cluster runs.
+    load_binary: Path
 
 
-STORM_MAXIMUMS: JsonObject = {
-    "p99_ratio": 1.25, "moving_ratio": 1.25, "target_ratio": 1.25, "p999_ratio": 1.5,
-    "worst_window_ratio": 1.5,
-}
+def make_storm(load_factor: float, targets: Targets, flash_targets: Targets) -> Scenario:
+    limits = [
+        ({"rate": rate, "seconds": 300}, LATENCY_MAXIMUMS | {"p99_ms": [read_ms, write_ms]})
+        for rate, read_ms, write_ms in (targets, flash_targets)
+    ]
+    return Scenario(*limits[0], flash_limits=limits[1], load_factor=load_factor)
+
+
 SCENARIOS = {
-    "nearline": Scenario(
-        {"rate": 15, "rate_at_10s": 12, "seconds": 240}, STORM_MAXIMUMS | {"p99_ms": [38, 65]}
-    ),
-    "hdd": Scenario(
-        {"rate": 24, "rate_at_10s": 19.2, "seconds": 240}, STORM_MAXIMUMS | {"p99_ms": [21, 33]},
-        disk_model="hdd",
-    ),
-    "light-load": Scenario({"rate": 28}, load_factor=0.4),
-    "heavy-load": Scenario({"rate": 7}, load_factor=1.3),
+    "nearline": make_storm(1, (18, 34, 52), (20, 32, 8)),
+    "load-0.4": make_storm(0.4, (26, 29, 42), (28, 28, 8)),
+    "load-1.7": make_storm(1.7, (10, 40, 70), (11.5, 39, 10)),
+    # Planned copies yield, so the drain is cut off.
+    "load-3": Scenario({}, load_factor=3, timeout=60),
+    "mixed-sizes": Scenario({"rate": 10}, has_mixed_sizes=True),
+    "hdd": Scenario({"rate": 24}, disk_model="hdd"),
     "large-reads": Scenario({"rate": 12}, disturbance=disturbances.run_large_reads),
     "slow-client": Scenario({"rate": 12}, disturbance=disturbances.run_slow_client),
     "saturation": Scenario({"rate": 12}, disturbance=disturbances.run_saturating_client),
-    "one-disk": Scenario({"rate_to_last_cutover": 7.5}, flagged_count=1),
+    "one-disk": Scenario({"rate": 7.5}, flagged_count=1),
     "hot-block": Scenario(
-        {"hot_rate_share": 0.5}, {}, disturbance=disturbances.run_hot_block, flagged_count=1
+        {"hot_rate_share": 0.5}, disturbance=disturbances.run_hot_block, flagged_count=1
     ),
     "hot-repair": Scenario(
         {"hot_rate_share": 0.5}, {}, disturbance=disturbances.run_hot_block, flagged_count=1,
@@ -72,45 +90,50 @@ def run_scenario(
 ) -> JsonObject:
     restore_image(cluster, image_directory, scenario.disk_model)
     trace_path = cluster.directory / "trace.csv"
-    volume_flags: JsonObject = {
-        "volume_count": shape.get_volume_count(), "prefilled": True,
-        "state": cluster.directory / "state.json",
-    }
-    load_flags = volume_flags | {
-        "ranges": cluster.directory / "working-set.json", "via": "nbd", "zipf_exponent": 0.8,
-        "threads": 2,
-    }
+    load_generator = BenchCluster(options.load_binary, cluster.directory)
+    load_flags: JsonObject = {"prefilled": True, "state": cluster.directory / "state.json"}
+    mix_flags = load_flags | {"zipf_exponent": 0.8, "threads": 2} | (
+        MIXED_SIZE_FLAGS if scenario.has_mixed_sizes
+        else {"ranges": cluster.directory / "working-set.json"}
+    )
     rate = OPERATIONS_PER_DISK * shape.disk_count
     figures: JsonObject = {}
     with cluster.start_processes():
         drain = Drain(shape, select_flagged_disks(cluster, shape)[:scenario.flagged_count])
+        uris = [
+            f"--uri={cluster.get_uri(f'bench-{index}', index % GATEWAY_COUNT)}"
+            for index in range(shape.get_volume_count())
+        ]
         # After a restart, the first write to each extent needs a commit and raises the baseline.
-        cluster.run_json(
-            "bench", rate=3 * rate, read_share=0, duration="10s", quiet=True, **load_flags
+        load_generator.run_json(
+            "bench", *uris, rate=3 * rate, read_share=0, duration="10s", quiet=True, **mix_flags
         )
         with contextlib.ExitStack() as stack:
             if scenario.disturbance:
                 stack.enter_context(scenario.disturbance(cluster, drain, figures))
             cluster.run_json("sim", "timing", "on")
-            stack.enter_context(
-                cluster.start_load(rate=scenario.load_factor * rate, trace=trace_path, **load_flags)
-            )
+            stack.enter_context(load_generator.start_load(
+                *uris, rate=scenario.load_factor * rate, trace=trace_path, **mix_flags
+            ))
             time.sleep(SETTLING_SECONDS)
             baseline_start_time = time.time()
             time.sleep(options.baseline_seconds)
             with measure_host(figures):
-                drain.record_progress(cluster, scenario.command.split(), options.drain_timeout)
+                timeout = min(scenario.timeout, options.drain_timeout)
+                drain.record_progress(cluster, scenario.command.split(), timeout)
         if drain.is_complete:
             cluster.run_json("sim", "timing", "off")
             ranges_name = "rewritten.json" if options.is_verification_sampled else "flagged.json"
-            cluster.run_json(
-                "bench", mode="verify", ranges=cluster.directory / ranges_name, quiet=True,
-                **volume_flags,
+            load_generator.run_json(
+                "bench", *uris, mode="verify", ranges=cluster.directory / ranges_name, quiet=True,
+                **load_flags,
             )
     trace = RequestTrace(trace_path)
+    flash_limits = scenario.flash_limits if shape.flash_mib else None
+    minimums, maximums = flash_limits or (scenario.minimums, scenario.maximums)
     return {
         "figures": drain.compute_figures(trace, baseline_start_time) | figures,
         "series": drain.compute_series(trace),
-        "minimums": scenario.minimums,
-        "maximums": scenario.maximums,
+        "minimums": minimums,
+        "maximums": maximums,
     }

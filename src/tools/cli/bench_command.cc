@@ -107,7 +107,8 @@ Result<void> select_cluster_volumes(Invocation& invocation, BenchArguments& argu
   arguments.security = config.security;
   std::vector<bench::BenchVolume>& volumes = arguments.options.volumes;
   for (const VolumeRecord& volume : EVAC_TRY(prepare_volumes(session, arguments))) {
-    if (const size_t size = arguments.options.workload.request_size;
+    const bench::Workload& workload = arguments.options.workload;
+    if (const size_t size = workload.minimum_request_size.value_or(workload.request_size);
         volume.is_shared && size < kBlockSize) {
       return make_error(ErrorCode::invalid_argument,
                         "volume={} is shared and needs --request-size of at least {}, not {}",
@@ -257,6 +258,13 @@ void add_workload_options(Command& command, bench::Workload& workload) {
                   workload.queue_depth, make_integer_parser(1, 65536))
       .add_option({"--request-size", "SIZE", "A power of two from 4KiB to 4MiB (default: 64KiB)"},
                   workload.request_size, parse_size)
+      .add_option({"--minimum-request-size", "SIZE",
+                   "Give each unit its own length, from SIZE to --request-size"},
+                  workload.minimum_request_size, parse_size)
+      .add_option({"--trim-share", "FRACTION", "Share of writes that trim first (default: 0)"},
+                  workload.trim_share, parse_fraction)
+      .add_option({"--burst-factor", "X", "Divides --rate in every other second (default: 1)"},
+                  workload.burst_factor, make_number_parser(1, 100))
       .add_option({"--read-share", "FRACTION", "Share of reads (default: 0.76)"},
                   workload.read_share, parse_fraction)
       .add_option({"--pattern", "uniform|zipf|sequential|hot", "Default: zipf"}, workload.pattern,

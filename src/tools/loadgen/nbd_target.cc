@@ -61,6 +61,14 @@ class NbdTarget final : public Target {
     return run_command(nbd_aio_pwrite, offset, std::move(data));
   }
 
+  Task<Result<void>> trim(uint64_t offset, size_t length) override {
+    const auto submit = [length](nbd_handle* handle, void* /*data*/, size_t /*size*/,
+                                 auto... arguments) {
+      return nbd_aio_trim(handle, length, arguments...);
+    };
+    return run_command(submit, offset, {});
+  }
+
   Task<void> close() override {
     if (nbd_aio_disconnect(handle_.get(), 0) < 0) co_return;
     watch_.writable.notify_all();

@@ -15,6 +15,7 @@ class Target {
   virtual uint64_t get_size() const = 0;
   virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;
   virtual Task<Result<void>> write(uint64_t offset, Buffer data) = 0;
+  virtual Task<Result<void>> trim(uint64_t offset, size_t length) = 0;
   virtual Task<void> close() = 0;
 };
 
@@ -28,6 +29,9 @@ class VolumeTarget final : public Target {
   }
   Task<Result<void>> write(uint64_t offset, Buffer data) override {
     return volume_->write(offset, std::move(data));
+  }
+  Task<Result<void>> trim(uint64_t offset, size_t length) override {
+    return volume_->write_zeroes(offset, length);
   }
   Task<void> close() override { return volume_->close(); }
 

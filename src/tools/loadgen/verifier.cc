@@ -52,6 +52,13 @@ uint64_t Verifier::begin_write(uint64_t offset, std::span<std::byte> data) {
   return sequence;
 }
 
+uint64_t Verifier::begin_trim(uint64_t offset, size_t length) {
+  UnitHistory& history = histories_[offset];
+  history.size = length;
+  history.writes.push_back({.sequence = ++tick_, .is_trim = true});
+  return tick_;
+}
+
 void Verifier::acknowledge_write(uint64_t offset, uint64_t sequence) {
   UnitHistory& history = histories_.at(offset);
   history.first_acknowledgement_tick = std::min(history.first_acknowledgement_tick, ++tick_);
@@ -60,6 +67,7 @@ void Verifier::acknowledge_write(uint64_t offset, uint64_t sequence) {
     if (write.sequence == sequence) write.acknowledgement_tick = tick_;
     if (write.acknowledgement_tick < sequence) {
       superseded_writes_.push_back({.sequence = write.sequence, .tick = tick_});
+      if (write.is_trim) history.trim_superseding_tick = tick_;
     } else {
       *kept_end++ = write;
     }
@@ -147,7 +155,7 @@ Result<void> Verifier::check_own_write(const SectorHeader& header, const UnitHis
 Result<void> Verifier::check_earlier_write(uint64_t offset, const SectorHeader& header,
                                            const UnitHistory& history, uint64_t read_tick) const {
   const bool is_zero = header.sequence == 0;
-  if (!is_zero && options_.has_concurrent_writers) return {};
+  if (is_zero ? history.has_visible_trim(read_tick) : options_.has_concurrent_writers) return {};
   const bool is_overwritten = history.first_acknowledgement_tick < read_tick;
   const uint64_t floor = saved_floors_(offset);
   if (is_zero && (is_overwritten || floor > 0 || options_.is_fully_written)) {

@@ -39,6 +39,8 @@ class Verifier {
 
   /// Fills `data` and returns the sequence number of the write.
   uint64_t begin_write(uint64_t offset, std::span<std::byte> data);
+  /// Like begin_write for zeros. Write the unit afterward, because get_floors cannot express zeros.
+  uint64_t begin_trim(uint64_t offset, size_t length);
   void acknowledge_write(uint64_t offset, uint64_t sequence);
 
   /// Returns the number of bytes that were never written, or describes the first wrong sector.
@@ -55,8 +57,15 @@ class Verifier {
   struct Write {
     uint64_t sequence = 0;
     uint64_t acknowledgement_tick = kNever;
+    bool is_trim = false;
   };
   struct UnitHistory {
+    /// True if a read that began at `read_tick` may return the zeros of a trim.
+    bool has_visible_trim(uint64_t read_tick) const {
+      return trim_superseding_tick > read_tick || std::ranges::any_of(writes, &Write::is_trim);
+    }
+
+    uint64_t trim_superseding_tick = 0;
     size_t size = 0;
     uint64_t first_acknowledgement_tick = kNever;
     /// The writes that are not superseded, by ascending sequence.

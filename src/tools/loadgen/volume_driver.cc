@@ -48,7 +48,8 @@ Task<void> VolumeDriver::run(const std::atomic<bool>& is_stop_requested) {
   collector_.access_report([&](Report& report) {
     report.end_time = std::max(report.end_time, collector_.to_wall_time(get_now()));
     if (is_timed) {
-      report.unsent_count += static_cast<uint64_t>(to_seconds(backlog) * workload_.rate);
+      report.unsent_count += static_cast<uint64_t>(to_seconds(backlog) * workload_.rate *
+                                                   (1 + 1 / workload_.burst_factor) / 2);
     }
     report.is_incomplete |= !is_timed && generated_count_ < units_.get_unit_count();
   });
@@ -61,7 +62,8 @@ Task<void> VolumeDriver::generate_requests(TimePoint end_time) {
   for (; workload_.mode == Mode::mixed || generated_count_ < units_.get_unit_count();
        ++generated_count_) {
     if (is_open_loop) {
-      const double gap = std::exponential_distribution(workload_.rate)(get_random());
+      const double gap = std::exponential_distribution(
+          workload_.get_rate(collector_.to_wall_time(next_arrival_time_)))(get_random());
       next_arrival_time_ += from_seconds(std::min(gap, 1e8));
       if (next_arrival_time_ >= end_time) co_await sleep_until(TimePoint::max());
       if (next_arrival_time_ > get_now()) co_await sleep_until(next_arrival_time_);
@@ -74,14 +76,24 @@ Task<void> VolumeDriver::generate_requests(TimePoint end_time) {
 
 VolumeDriver::Request VolumeDriver::draw_request(TimePoint scheduled_time) {
   const uint64_t offset = units_.get_offset(pattern_.draw_unit(get_random()));
-  return {.is_read = workload_.mode == Mode::mixed ? get_random().draw_bool(workload_.read_share)
-                                                   : workload_.mode == Mode::verify,
+  const bool is_mixed = workload_.mode == Mode::mixed;
+  const bool is_read =
+      is_mixed ? get_random().draw_bool(workload_.read_share) : workload_.mode == Mode::verify;
+  return {.is_read = is_read,
+          .is_trim = is_mixed && !is_read && get_random().draw_bool(workload_.trim_share),
           .offset = offset,
-          .length = std::min(workload_.request_size, volume_size_ - offset),
+          .length = std::min(workload_.get_request_size(offset), volume_size_ - offset),
           .scheduled_time = scheduled_time};
 }
 
 Task<void> VolumeDriver::run_request(Request request, Semaphore::Permit /*slot*/) {
+  co_await execute_request(request);
+  if (!std::exchange(request.is_trim, false)) co_return;
+  request.scheduled_time = get_now();
+  co_await execute_request(request);
+}
+
+Task<void> VolumeDriver::execute_request(Request request) {
   Target& target = *targets_[next_target_index_++ % targets_.size()];
   std::optional<Result<void>> result;
   {
@@ -108,9 +120,16 @@ Task<Result<void>> VolumeDriver::read_unit(const Request& request, Target& targe
 }
 
 Task<Result<void>> VolumeDriver::write_unit(const Request& request, Target& target) {
-  Buffer data = Buffer::allocate(request.length);
-  const uint64_t sequence = verifier_->begin_write(request.offset, data.get_span());
-  const Result<void> result = co_await target.write(request.offset, std::move(data));
+  uint64_t sequence = 0;
+  Result<void> result;
+  if (request.is_trim) {
+    sequence = verifier_->begin_trim(request.offset, request.length);
+    result = co_await target.trim(request.offset, request.length);
+  } else {
+    Buffer data = Buffer::allocate(request.length);
+    sequence = verifier_->begin_write(request.offset, data.get_span());
+    result = co_await target.write(request.offset, std::move(data));
+  }
   if (!result) co_return to_request_error(result.error());
   verifier_->acknowledge_write(request.offset, sequence);
   co_return {};

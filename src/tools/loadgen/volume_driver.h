@@ -39,6 +39,8 @@ class VolumeDriver {
  private:
   struct Request {
     bool is_read = false;
+    /// A write of the same unit follows.
+    bool is_trim = false;
     uint64_t offset = 0;
     size_t length = 0;
     TimePoint scheduled_time;
@@ -47,6 +49,7 @@ class VolumeDriver {
   Task<void> generate_requests(TimePoint end_time);
   Request draw_request(TimePoint scheduled_time);
   Task<void> run_request(Request request, Semaphore::Permit slot);
+  Task<void> execute_request(Request request);
   /// Both return ErrorCode::corrupt only for wrong data.
   Task<Result<void>> read_unit(const Request& request, Target& target);
   Task<Result<void>> write_unit(const Request& request, Target& target);

@@ -22,6 +22,10 @@ enum class Pattern : uint8_t { uniform, zipf, sequential, hot };
 /// The traffic of one volume.
 struct Workload {
   size_t get_queue_depth() const;
+  /// Returns the length of the requests at `offset`: a power of two, whose probability over all
+  /// offsets is inversely proportional to its square root.
+  size_t get_request_size(uint64_t offset) const;
+  double get_rate(WallTime time) const;
 
   Mode mode = Mode::mixed;
   Pattern pattern = Pattern::zipf;
@@ -37,6 +41,12 @@ struct Workload {
   double hot_share = 0.9;
   double read_share = 0.76;
   size_t request_size = kBlockSize;
+  /// If set, each unit has its own length between this and `request_size`.
+  std::optional<size_t> minimum_request_size;
+  /// The share of the writes of Mode::mixed that trim their unit first.
+  double trim_share = 0;
+  /// An open loop has `rate` in every other second, and `rate / burst_factor` in between.
+  double burst_factor = 1;
   /// Requests a second, with Poisson arrivals (open loop); 0 for a closed loop.
   double rate = 0;
   /// Limit of the requests in progress; the default depends on `rate` and `request_size`.

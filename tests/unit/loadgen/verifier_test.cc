@@ -42,6 +42,21 @@ std::string check_new_read(Verifier& verifier, const Buffer& data) {
   return check_chunks(verifier, Verifier::PendingRead(verifier), {data});
 }
 
+TEST(VerifierTest, AcceptsZerosOnlyFromStartOfTrimUntilNextAcknowledgedWrite) {
+  Verifier verifier = make_verifier();
+  const Buffer zeros = Buffer::allocate_zeroed(kUnitSize);
+  const Buffer trimmed = complete_write(verifier);
+  const uint64_t sequence = verifier.begin_trim(0, kUnitSize);
+  EXPECT_EQ(check_new_read(verifier, zeros), "correct");
+  EXPECT_EQ(check_new_read(verifier, trimmed), "correct");
+  verifier.acknowledge_write(0, sequence);
+  EXPECT_THAT(check_new_read(verifier, trimmed), HasSubstr("stale data"));
+  const Verifier::PendingRead earlier_read(verifier);
+  complete_write(verifier);
+  EXPECT_EQ(check_chunks(verifier, earlier_read, {zeros}), "correct");
+  EXPECT_THAT(check_new_read(verifier, zeros), HasSubstr("lost data"));
+}
+
 TEST(VerifierTest, AcceptsZerosOnlyUntilFirstAcknowledgement) {
   Verifier verifier = make_verifier();
   const Buffer zeros = Buffer::allocate_zeroed(kUnitSize);

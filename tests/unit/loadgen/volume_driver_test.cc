@@ -57,6 +57,30 @@ TEST_F(VolumeDriverTest, AcceptsReorderedRequestsToHotBlock) {
   EXPECT_GT(report.get_total().writes.latencies.get_count(), 10000);
 }
 
+TEST_F(VolumeDriverTest, VerifiesBurstsOfMixedSizesWithTrims) {
+  run_workload({.mode = Mode::prefill});
+  const Report report = run_workload({.request_size = 2 * kBlockSize,
+                                      .minimum_request_size = 4 * kKiB,
+                                      .trim_share = 0.5,
+                                      .burst_factor = 4,
+                                      .rate = 2000});
+  EXPECT_TRUE(report.is_successful()) << report.messages.at(0);
+  const Statistics total = report.get_total();
+  EXPECT_GT(total.unwritten_byte_count, 0);
+  EXPECT_NEAR(static_cast<double>(total.reads.latencies.get_count()), 0.76 * 12500, 500);
+}
+
+TEST(WorkloadTest, MixedSizesHaveMeanOfOneBlock) {
+  const Workload workload{.request_size = kMiB, .minimum_request_size = 4 * kKiB};
+  std::set<size_t> sizes;
+  size_t total_size = 0;
+  for (uint64_t unit = 0; unit < 100'000; ++unit) {
+    total_size += *sizes.insert(workload.get_request_size(unit * kMiB)).first;
+  }
+  EXPECT_EQ(sizes.size(), 9);
+  EXPECT_NEAR(static_cast<double>(total_size) / 100'000, kBlockSize, 2 * kKiB);
+}
+
 TEST_F(VolumeDriverTest, DetectsDroppedWrites) {
   run_workload({.mode = Mode::prefill});
   volume->drops_writes = true;
