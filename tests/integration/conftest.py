@@ -19,6 +19,7 @@ from guest import GUEST_TIMEOUT
 from harness.cluster import Cluster
 from harness.local_cluster import DEFAULT_OPTIONS, LocalCluster
 from harness.port_ranges import claim_port_range
+from virtual_machine import VirtualMachine, run_virtual_machine
 
 CLUSTER_TIMEOUT = float(os.environ.get("EVAC_TEST_TIMEOUT", "400"))
 
@@ -78,6 +79,13 @@ def module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
     """A cluster for all tests of a module, which inject no fault and use distinct volume names."""
     with open_cluster(tmp_path_factory.mktemp("module")) as shared_cluster:
         yield shared_cluster
+
+
+@pytest.fixture
+def start_machine() -> Iterator[Callable[..., VirtualMachine]]:
+    """Returns a function that starts qemu-system with the given arguments."""
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments: stack.enter_context(run_virtual_machine(*arguments))
 
 
 @pytest.fixture
