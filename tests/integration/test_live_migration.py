@@ -179,7 +179,7 @@ def test_successor_needs_a_source_that_can_write(module_cluster):
         return cluster.run("volume", "uri", volume, "--program", program, "--successor-of", source,
                            expected_status=status).stderr
 
-    assert "needs --program qemu-system" in get_error(2, "source", export_name, "libnbd")
+    assert "needs --program qemu-system" in get_error(1, "source", export_name, "libnbd")
     assert "not a writable export name" in get_error(2, "source", "source")
     assert "no export of volume 'other'" in get_error(1, "other", export_name)
     write_block(cluster.connect("source"), b"A")

@@ -132,10 +132,10 @@ def test_connections_of_one_gateway_are_one_writer(module_cluster):
     for index, handle in enumerate(handles * 2):
         handle.pwrite(bytes([index]), index)
     assert handles[0].pread(24, 0) == bytes(range(24))
-    module_cluster.connect("multi", gateway=1).pwrite(b"x", 0)
-    assert get_error_name(handles[5].pwrite, b"y", 0) == "EPERM"
+    assert get_error_name(module_cluster.connect("multi", gateway=1).pwrite, b"x", 0) == "EPERM"
+    handles[5].pwrite(b"y", 0)
     module_cluster.connect("multi").pwrite(b"z", 1)
-    assert handles[5].pread(2, 0) == b"xz"
+    assert handles[5].pread(2, 0) == b"yz"
 
 
 def test_opened_volume_takes_new_connections_without_controllers(cluster):

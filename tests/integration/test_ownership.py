@@ -76,31 +76,49 @@ def test_second_host_writes_only_after_clean_close(module_cluster):
     write_block(connect_from(cluster, HOST_B, "handover"), b"B")
 
 
-def test_connection_through_another_gateway_keeps_ownership(cluster):
+@pytest.mark.parametrize("restarts_controllers", [False, True])
+def test_idle_connection_through_another_gateway_never_writes(cluster, restarts_controllers):
     cluster.create_volume("scans", "4MiB")
     writer, idle = (connect_from(cluster, HOST_A, "scans", gateway) for gateway in (0, 1))
     write_block(writer, b"A")
-    wait_until(lambda: len(cluster.run_json("volume", "show", "scans")["connections"]) == 2)
+    if restarts_controllers:
+        controllers = cluster.list_process_names("controller")
+        cluster.kill_processes(*controllers)
+        cluster.start_process(controllers[0])
     writer.shutdown()
-    assert cluster.run_json("volume", "show", "scans")["owner"] == HOST_A
-    assert_write_refused(connect_from(cluster, HOST_B, "scans"))
-
+    wait_until(lambda: cluster.run_json("volume", "show", "scans")["owner"] is None, "the release")
+    assert_write_refused(idle)
+    successor = connect_from(cluster, HOST_B, "scans")
+    write_block(successor, b"B")
+    assert_write_refused(idle)
     idle.shutdown()
-    wait_until(lambda: cluster.run_json("volume", "show", "scans")["owner"] is None)
-    write_block(connect_from(cluster, HOST_B, "scans"), b"B")
+    assert cluster.run_json("volume", "show", "scans")["owner"] == HOST_B
+    assert successor.pread(1, 0) == b"B"
 
 
-def test_unreported_connection_keeps_ownership_after_restart_of_controllers(cluster):
-    cluster.create_volume("scans", "4MiB")
-    writer, idle = (connect_from(cluster, HOST_A, "scans", gateway) for gateway in (0, 1))
+def test_idle_connection_of_the_writing_session_keeps_ownership(module_cluster):
+    cluster = module_cluster
+    cluster.create_volume("siblings", "4MiB")
+    writer, idle = (connect_from(cluster, HOST_A, "siblings") for _ in range(2))
     write_block(writer, b"A")
-    controllers = cluster.list_process_names("controller")
-    cluster.kill_processes(*controllers)
-    cluster.start_process(controllers[0])
     writer.shutdown()
-    assert cluster.run_json("volume", "show", "scans")["owner"] == HOST_A
+    assert cluster.run_json("volume", "show", "siblings")["owner"] == HOST_A
+    assert_write_refused(connect_from(cluster, HOST_B, "siblings"))
     idle.shutdown()
-    wait_until(lambda: cluster.run_json("volume", "show", "scans")["owner"] is None)
+    assert cluster.run_json("volume", "show", "siblings")["owner"] is None
+
+
+def test_new_session_replaces_the_writer_of_a_silent_gateway(cluster):
+    cluster.create_volume("scans", "4MiB")
+    former = connect_from(cluster, HOST_A, "scans")
+    write_block(former, b"A")
+    cluster.pause_processes("gateway-0")
+    assert_write_refused(connect_from(cluster, HOST_B, "scans", gateway=1))
+    successor = connect_from(cluster, HOST_A, "scans", gateway=1)
+    write_block(successor, b"B")
+    cluster.resume_processes("gateway-0")
+    assert_write_refused(former)
+    assert successor.pread(1, 0) == b"B"
 
 
 def test_fence_outlasts_restart_until_unfence(cluster):
