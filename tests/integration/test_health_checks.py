@@ -115,13 +115,17 @@ def test_volumes_stay_readable_while_etcd_has_no_space(start_cluster):
     cluster.create_volume("owned", "1MiB")
     owner = cluster.connect("owned")
     write_contents(owner, bytes(MIB))
+    handle = cluster.connect("closed", gateway=1)
 
     raise_nospace_alarm(cluster)
     checks = wait_for_problems(cluster, etcd_alarm="critical", no_leader="critical")
     assert "NOSPACE" in checks["etcd_alarm"]["message"]
     write_contents(owner, contents[:MIB])
     assert_contents(owner, contents[:MIB])
-    handle = cluster.connect("closed", gateway=1)
+    late_handle = cluster.connect("closed")
+    assert_contents(late_handle, contents)
+    with pytest.raises(nbd.Error, match="EPERM"):
+        late_handle.pwrite(bytes(BLOCK_SIZE), 0)
     assert_contents(handle, contents)
     with pytest.raises(nbd.Error) as error:
         handle.pwrite(bytes(BLOCK_SIZE), 0)

@@ -225,3 +225,20 @@ def test_certificates_name_owners_and_readers(start_cluster):
     with context.wrap_socket(connection, server_hostname="127.0.0.1") as secured:
         secured.sendall(struct.pack(">8sII", b"IHAVEOPT", 1, 5) + b"scans")
         assert struct.unpack(">QH", secured.recv(10))[0] == handles["first"].get_size()
+
+
+def test_connection_opened_without_controllers_only_reads(cluster):
+    cluster.create_volume("scans", "4MiB")
+    former = connect_from(cluster, HOST_A, "scans")
+    write_block(former, b"A")
+    former.shutdown()
+    controllers = cluster.list_process_names("controller")
+    cluster.pause_processes(*controllers)
+    reader = connect_from(cluster, HOST_A, "scans")
+    assert reader.pread(1, 0) == b"A"
+    cluster.resume_processes(*controllers)
+    cluster.run("status", "--wait")
+    later = connect_from(cluster, HOST_A, "scans", gateway=1)
+    assert_write_refused(reader)
+    reader.shutdown()
+    write_block(later, b"B")
