@@ -40,11 +40,9 @@ Task<Result<void>> ExclusiveSession::open_session(Duration timeout) {
 
 Task<Result<void>> ExclusiveSession::run_open(TimePoint deadline) {
   const Semaphore::Permit lock = co_await request_lock_.acquire();
-  // A controller ends a writer of this process once a report lacks its connections.
-  const std::optional<WriterProcess> writer = get_record().sessions.writer;
-  if (writer && writer->instance == get_context().instance) {
-    co_await get_context().reports.wait_for_reports();
-  }
+  // The responses name this host at each controller. A controller also ends a writer of this
+  // process once a report lacks its connections.
+  co_await get_context().reports.wait_for_reports();
   while (state_.get_state() == State::opening) EVAC_CO_TRY(co_await request_activation(deadline));
   co_return {};
 }
@@ -85,6 +83,9 @@ Task<Result<void>> ExclusiveSession::prepare_write(const Connection& connection)
           std::min(get_context().session_timeouts.refused_claim, get_context().io_timeout / 2);
       const Result<std::string> refusal =
           co_await run_with_timeout(timeout, run_refused_claim(get_now() + timeout));
+      if (!refusal && refusal.error().code == ErrorCode::permission_denied) {
+        co_return std::unexpected(refusal.error());
+      }
       if (refusal && !refusal->empty()) co_return make_error(ErrorCode::fenced, "{}", *refusal);
     }
     EVAC_CO_TRY(co_await acquire_claim());

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "map/health_history.h"
+#include "map/host_addresses.h"
 #include "map/old_host_caches.h"
 #include "map/session_state.h"
 
@@ -193,7 +194,8 @@ struct VolumeRecord {
   /// Set if disks were missing in the latest rebuild.
   VolumeOrigin origin;
   Reserved<Generation> old_preceding_generation;
-  ReservedTag old_owner_aliases;
+  /// Of the latest owner and the fenced ones, if they have several.
+  std::vector<OwnerAddresses> owner_addresses;
   Reserved<Generation> old_unfinished_generation;
   ReservedTag old_earlier_unfinished_generation;
   /// Servers that lag can still acknowledge the writes of a superseded or evicted writer. No other

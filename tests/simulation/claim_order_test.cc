@@ -1,4 +1,4 @@
-// The order of one host's connections, if activations are deferred or claims are cancelled.
+// The order of one host's connections, if controllers are down or claims are cancelled.
 
 #include "simulation/scripted_gateways.h"
 
@@ -11,10 +11,6 @@ class ClaimOrderTest : public ScriptedGatewaysTest {
  protected:
   static Task<Result<void>> write_and_interrupt(VolumeClient& gateway) {
     co_return co_await (co_await connect(gateway, "a"))->write(0, make_block(1));
-  }
-
-  Task<void> unfence_host(VolumeClient& client) {
-    EXPECT_TRUE(co_await client.get_controllers().call(UnfenceVolumeRequest{extent.volume, "a"}));
   }
 
   /// Cancels the first write of `connection` between the commit of its claim and the response.
@@ -66,7 +62,7 @@ TEST_F(ClaimOrderTest, OpenWithoutControllersInheritsNoSupersededWriter) {
   });
 }
 
-TEST_F(ClaimOrderTest, OpenWithoutControllersKnowsWhetherItsHostIsFenced) {
+TEST_F(ClaimOrderTest, OpenWithoutControllersOfAFencedHostNeverWrites) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_and_interrupt(gateway));
     co_await fence_volume(other);
@@ -74,12 +70,11 @@ TEST_F(ClaimOrderTest, OpenWithoutControllersKnowsWhetherItsHostIsFenced) {
     const Connection first = co_await connect_without_controllers(gateway);
     const Connection second = co_await connect_without_controllers(gateway);
     co_await (co_await connect(gateway, "a"))->close();
-    co_await unfence_host(other);
-    co_await sleep_for(kReportLifetime);
-    const Connection unfenced = co_await connect_without_controllers(gateway);
-    EXPECT_THAT(co_await get_refusal(first), HasSubstr("was fenced"));
+    EVAC_CO_TRY(co_await other.get_controllers().call(UnfenceVolumeRequest{extent.volume, "a"}));
+    const Connection unfenced = co_await connect(gateway, "a");
+    EXPECT_THAT(co_await get_refusal(first), HasSubstr("reconnect"));
     EVAC_CO_TRY(co_await unfenced->write(0, make_block(2)));
-    EXPECT_THAT(co_await get_refusal(second), HasSubstr("was fenced"));
+    EXPECT_THAT(co_await get_refusal(second), HasSubstr("reconnect"));
     co_return {};
   });
 }

@@ -83,20 +83,6 @@ TEST_F(DelayedWriteTest, UncleanCloseOfASiblingPreventsNoReleaseAfterALaterWrite
   });
 }
 
-TEST_F(DelayedWriteTest, OwnReleaseRefusesNoConnectionThatWasOpenedWithoutControllers) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
-    const Connection closed = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await closed->write(0, make_block(1)));
-    stop_controllers();
-    co_await closed->close();
-    const Connection reopened = co_await connect(gateway, "a");
-    const Generation generation = get_record().generation;
-    start_controllers();
-    while (get_record().generation == generation) co_await sleep_for(100ms);
-    co_return co_await reopened->write(0, make_block(3));
-  });
-}
-
 TEST_F(DelayedWriteTest, OpenWithoutControllersAfterAFailedWriteOnlyReads) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection closed = co_await connect(gateway, "a");
@@ -115,7 +101,7 @@ TEST_F(DelayedWriteTest, OpenWithoutControllersAfterAFailedWriteOnlyReads) {
   });
 }
 
-TEST_F(DelayedWriteTest, OutdatedRecordRefusesAWriteOnlyAfterAnotherWriter) {
+TEST_F(DelayedWriteTest, OpenWithoutControllersNeverWritesFromAnOutdatedRecord) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     for (const std::vector<std::string>& hosts :
          {std::vector<std::string>{}, {"a"}, {"b"}, {"b", "a"}}) {
@@ -133,7 +119,7 @@ TEST_F(DelayedWriteTest, OutdatedRecordRefusesAWriteOnlyAfterAnotherWriter) {
       start_controllers();
       co_await sleep_for(2 * kStartTime);
       for (const Connection& connection : {first, second, first}) {
-        EXPECT_EQ((co_await get_refusal(connection)).empty(), hosts.empty());
+        EXPECT_THAT(co_await get_refusal(connection), testing::HasSubstr("reconnect"));
       }
       co_await first->close();
       co_await second->close();

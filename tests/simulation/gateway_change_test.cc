@@ -79,7 +79,14 @@ TEST_F(GatewayChangeTest, NoWriterStartsWhileItsPredecessorCanBeAcknowledged) {
     EVAC_CO_TRY(co_await run_remote_gateway([&](VolumeClient& other) -> Task<Result<void>> {
       co_return co_await (co_await connect(other, "a"))->acquire_writer();
     }));
+    // Only a controller can tell a later writer from a barrier.
+    EXPECT_FALSE(co_await earlier->write(0, make_block(3)));
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.unblock_link(controller.get_host(), "client");
+      fabric.unblock_link("client", controller.get_host());
+    }
     EXPECT_THAT(co_await get_refusal(earlier), HasSubstr("refused"));
+    EXPECT_EQ(co_await read_block(earlier), 2);
     co_return {};
   });
 }
@@ -173,8 +180,9 @@ TEST_F(GatewayChangeTest, FirstWriteDoesNotQueryAllThatWasRead) {
 TEST_F(GatewayChangeTest, DelayedWriteOfAWriterThatStartedAfterTheOpenIsNoticed) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     for (const bool has_earlier_writer : {false, true}) {
-      const Connection earlier = co_await connect(other, "a");
+      Connection earlier = co_await connect(other, "a");
       if (has_earlier_writer) EVAC_CO_TRY(co_await earlier->write(0, make_block(1)));
+      earlier.reset();
       Connection failing = co_await connect(gateway, "a");
       const Connection reader = co_await connect(other, "a");
       EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
@@ -359,17 +367,7 @@ TEST_F(GatewayChangeTest, FenceWaitsForAWriterThatNoReportHasListed) {
   });
 }
 
-TEST_F(GatewayChangeTest, CachedRecordLetsTheOnlyWriterReconnect) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
-    const Connection owner = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
-    co_await owner->close();
-    const Connection reconnected = co_await connect_without_controllers(gateway);
-    co_return co_await reconnected->write(0, make_block(2));
-  });
-}
-
-TEST_F(GatewayChangeTest, CachedRecordShowsAWriterOnAnotherGateway) {
+TEST_F(GatewayChangeTest, OpenWithoutControllersBesideAWriterNeverWrites) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection writer = co_await connect(other, "b");
     EVAC_CO_TRY(co_await writer->write(0, make_block(1)));

@@ -48,27 +48,45 @@ std::string ClientNames::resolve_sender_host(const RpcPeer& peer) const {
                                                                              : peer.host;
 }
 
+std::vector<HostAddress> ClientNames::list_addresses(const RpcPeer& peer,
+                                                     const ClientIdentity& client,
+                                                     const SenderHosts& hosts) const {
+  std::vector<HostAddress> addresses;
+  const auto add_address = [&](const std::string& controller, const std::string& host) {
+    if (host.empty() || std::max(controller.size(), host.size()) > kMaximumHostLength) return;
+    HostAddress address{controller, format_client_name(peer, host, client)};
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(std::move(address));
+  };
+  addresses.push_back(
+      {controller_name_, format_client_name(peer, resolve_sender_host(peer), client)});
+  for (const SenderHost& sender : hosts | std::views::take(kMaximumRouteCount)) {
+    if (!sender.controller.empty() && sender.controller != controller_name_) {
+      add_address(sender.controller, sender.host);
+    }
+    if (!is_loopback_host(normalize_host(sender.source_host))) add_address("", sender.source_host);
+  }
+  return addresses;
+}
+
 std::string ClientNames::resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
                                             const ClientIdentity& client,
                                             const SenderHosts& hosts) const {
   const auto is_owner = [&](const std::string& name) {
     return name == volume.owner || name == volume.sessions.last_owner;
   };
-  std::vector<std::string> observed_names = {
-      format_client_name(peer, resolve_sender_host(peer), client)};
+  const std::vector<HostAddress> addresses = list_addresses(peer, client, hosts);
+  std::vector<std::string> observed_names = {addresses.front().name};
+  for (const HostAddress& address : addresses | std::views::drop(1)) {
+    if (address.is_observed()) observed_names.push_back(address.name);
+  }
   std::vector<std::string> names = observed_names;
-  for (const SenderHost& sender : hosts | std::views::take(kMaximumRouteCount)) {
-    const bool is_observed = !sender.controller.empty();
-    const std::string& host = is_observed ? sender.host : sender.source_host;
-    if (sender.controller == controller_name_ || host.empty() || host.size() > kMaximumHostLength) {
-      continue;
-    }
-    const std::string name = format_client_name(peer, host, client);
-    if (is_observed) observed_names.push_back(name);
-    // A controller that has not responded can have recorded the source address of its route.
-    const bool is_recorded = !is_loopback_host(normalize_host(host)) &&
-                             (is_fenced_client(volume, name) || is_owner(name));
-    if (is_observed || is_recorded) names.push_back(name);
+  // A controller that has not answered the client can have recorded another name.
+  if (std::ranges::any_of(hosts, &std::string::empty, &SenderHost::controller)) {
+    const auto add_if_same_host = [&](const std::string& owner) {
+      if (is_same_host(volume, owner, addresses)) names.push_back(owner);
+    };
+    add_if_same_host(volume.has_owner() ? volume.owner : volume.sessions.last_owner);
+    std::ranges::for_each(volume.fenced_owners, add_if_same_host);
   }
   const auto get_rank = [&](const std::string& name) {
     const bool is_fenced = is_fenced_client(volume, name);

@@ -23,12 +23,12 @@ Task<Result<Revision>> OwnerChallenger::run_challenge(VolumeId id) {
   while (challenge != Revision::none) {
     const VolumeRecord* volume = controller_.get_map().find_volume(id);
     if (volume == nullptr || volume->sessions.challenge != challenge ||
-        sessions_.has_owner_report_since(id, start_time) ||
-        (volume->sessions.writer &&
-         sessions_.get_writer_presence(*volume) == WriterPresence::disconnected)) {
+        sessions_.has_owner_report_since(id, start_time)) {
       break;
     }
-    if (get_now() >= start_time + timeout_) co_return challenge;
+    const bool is_disconnected = volume->sessions.writer && sessions_.get_writer_presence(*volume) ==
+                                                                WriterPresence::disconnected;
+    if (is_disconnected || get_now() >= start_time + timeout_) co_return challenge;
     co_await sleep_for(kChallengePollInterval);
   }
   co_return Revision::none;

@@ -15,8 +15,8 @@ class OwnerChallenger {
   OwnerChallenger(ControllerState& controller, const SessionTable& sessions, Duration timeout)
       : controller_(controller), sessions_(sessions), timeout_(timeout) {}
 
-  /// Returns the challenge once it has expired. Returns Revision::none as soon as it has ended in
-  /// another way, or the writer has disconnected.
+  /// Returns the challenge once it has expired, or the writer has disconnected. Returns
+  /// Revision::none as soon as it has ended in another way.
   Task<Result<Revision>> run_challenge(VolumeId id);
   /// Withdraws the challenge of `volume` if its owner has reported since `time`.
   void answer_challenge(const VolumeRecord& volume, TimePoint time);

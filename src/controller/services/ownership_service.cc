@@ -26,6 +26,10 @@ Result<void> validate_session_header(const SessionHeader& header, const VolumeRe
       std::to_underlying(header.token.id), header.activation_id, header.token.predecessors.size());
 }
 
+bool has_claim(const VolumeRecord& volume, Uuid activation_id) {
+  return volume.sessions.writer && has_activation(volume, activation_id);
+}
+
 /// Like RpcServer::add_method, and adds the revoked serials that the sender lacks to the response.
 template <typename Response, typename Request>
 void add_method_with_revocations(
@@ -116,9 +120,13 @@ Task<Result<SessionResponse>> OwnershipService::commit_event(const SessionHeader
     EVAC_TRY(validate_session_header(header, volume));
     const std::string client = names_.resolve_owner_name(volume, peer, header.client, header.hosts);
     const bool was_latest_owner = volume.owner == client || volume.sessions.last_owner == client;
+    const bool had_claim = has_claim(volume, header.activation_id);
     response.decision = apply_ownership_event(
         volume, make_event(volume, {header.token, header.activation_id, client}),
         controller_.get_map().get_revision());
+    if (!had_claim && has_claim(volume, header.activation_id)) {
+      record_owner_addresses(volume, names_.list_addresses(peer, header.client, header.hosts));
+    }
     if (volume.owner == client && !was_latest_owner) {
       transaction.changes.push_back(encode_event(
           "owned", DiskId::none, fmt::format("{} took volume '{}'", client, volume.name)));
@@ -161,7 +169,8 @@ Task<Result<bool>> OwnershipService::needs_challenge(const ActivateSessionReques
       header.token, header.activation_id,
       names_.resolve_owner_name(volume, peer, header.client, header.hosts)};
   // Another host cannot claim the volume, so its open waits for nothing.
-  co_return session.client == volume.owner&& has_other_writer(volume, session) &&
+  const bool is_owner = session.client == volume.owner;
+  co_return is_owner && has_other_writer(volume, session) &&
       (request.is_new_token || is_eligible(volume, header.token)) &&
       sessions_.get_writer_presence(volume) == WriterPresence::unknown;
 }

@@ -3,6 +3,15 @@
 #include "protocol/access.h"
 
 namespace evac {
+namespace {
+
+/// True if `session` has a connection that writes `volume` as its last writer.
+bool is_writing_session(const VolumeRecord& volume, const SessionReport& session) {
+  return session.volume == volume.id && session.token == volume.sessions.last_writer &&
+         session.connection_count > 0 && session.write_generation;
+}
+
+}  // namespace
 
 bool SessionTable::is_renewed_by_connection(const Report& report) {
   const RpcServer::Peer peer = report.peer.lock();
@@ -53,7 +62,7 @@ void SessionTable::renew_report(const MapState& state, Uuid instance, Report& re
     }
     const std::optional<WriterProcess>& writer = volume->sessions.writer;
     const bool is_writer =
-        writer && writer->instance == instance && session.token == volume->sessions.last_writer;
+        writer && writer->instance == instance && is_writing_session(*volume, session);
     if (!is_writer && connection.client != volume->owner) continue;
     Owner& owner = owners_[volume->id];
     owner.absence_start = time_;
@@ -83,9 +92,7 @@ WriterPresence SessionTable::get_writer_presence(const VolumeRecord& volume) con
   if (entry == reports_.end()) return WriterPresence::unknown;
   const Report& report = entry->second;
   const bool has_connection = std::ranges::any_of(report.sessions, [&](const auto& element) {
-    const SessionReport& session = element.first;
-    return session.volume == volume.id && session.token == volume.sessions.last_writer &&
-           session.connection_count > 0;
+    return is_writing_session(volume, element.first);
   });
   if (!has_connection && report.sequence_number > writer->report_sequence_number) {
     return WriterPresence::disconnected;

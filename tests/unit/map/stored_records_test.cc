@@ -98,6 +98,7 @@ TEST(StoredRecordsTest, DecodesVolumeRecordOfFormat3) {
                               .name_revision = Revision{13},
                               .is_layout_unknown = true,
                               .origin = {Revision{14}, Revision{15}, 16},
+                              .owner_addresses = {{"o", {{"c", "n"}}}},
                               .has_unconfirmed_fence = true,
                               .earlier_origins = {{Revision{28}, Revision{29}, 30}},
                               // The results of migrate_volume_ownership.
