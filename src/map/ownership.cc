@@ -9,9 +9,14 @@ bool has_predecessor(const SessionToken& token, TokenId id) {
   return id != TokenId::none && std::ranges::count(token.predecessors, id) > 0;
 }
 
+bool is_last_writer_token(const SessionState& state, const SessionToken& token) {
+  return token.id != TokenId::none && state.last_writer == token.id &&
+         token.limit > state.outdated_limit;
+}
+
 /// Two hosts with one export name have two caches.
 bool is_last_writer(const SessionState& state, const SessionIdentity& session) {
-  return state.last_writer == session.token.id && state.last_owner == session.client;
+  return is_last_writer_token(state, session.token) && state.last_owner == session.client;
 }
 
 bool has_unchanged_history(const SessionState& state, const SessionToken& token) {
@@ -54,6 +59,7 @@ class OwnershipMachine {
     if (state_.writer) return {};
     state_.writer = event.writer;
     state_.last_writer = session.token.id;
+    state_.outdated_limit = Generation::none;
     state_.last_owner = volume_.owner = session.client;
     state_.last_writer_activation = session.activation_id;
     state_.challenge = Revision::none;
@@ -217,7 +223,7 @@ SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken
 }
 
 bool is_eligible(const VolumeRecord& volume, const SessionToken& token) {
-  return (token.id != TokenId::none && volume.sessions.last_writer == token.id) ||
+  return is_last_writer_token(volume.sessions, token) ||
          has_unchanged_history(volume.sessions, token);
 }
 

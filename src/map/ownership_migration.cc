@@ -7,14 +7,20 @@ bool can_have_undecided_reads(const OldHostCache& cache) {
   return cache.has_lost_provisional_reads || cache.provisional_open_id;
 }
 
-/// Returns the cache that has written under the volume's generation, if the record shows one.
-TokenId find_writer_cache(const VolumeRecord& volume) {
+/// Sets `last_writer` to the host cache that can have made the last write, if release 0.3 permits
+/// it to write again.
+void migrate_last_writer(VolumeRecord& volume) {
+  SessionState& state = volume.sessions;
   const std::vector<OldHostCache>& caches = volume.old_host_caches.stored_value;
   const TokenId id = volume.old_host_cache_history.stored_value.writer_id;
   const auto cache = std::ranges::find(caches, id, &OldHostCache::id);
-  const bool is_writer = cache != caches.end() && !can_have_undecided_reads(*cache) &&
-                         cache->uncompared_generation > volume.generation;
-  return is_writer ? id : TokenId::none;
+  // A clean close has erased the cache's record, but an attachment outlives its process.
+  const bool is_writer =
+      cache == caches.end()
+          ? id != TokenId::none
+          : !can_have_undecided_reads(*cache) && cache->uncompared_generation > volume.generation;
+  state.last_writer = is_writer ? id : kMigratedWriterToken;
+  if (is_writer) state.outdated_limit = volume.old_preceding_generation.stored_value;
 }
 
 /// True if an export name that was printed at the volume's generation can be unable to write.
@@ -43,10 +49,14 @@ void migrate_volume_ownership(VolumeRecord& volume) {
 
   const std::string& former_owner = volume.old_former_owner.stored_value;
   state.last_owner = volume.has_owner() ? volume.owner : former_owner;
-  if (!state.last_owner.empty()) state.last_writer = find_writer_cache(volume);
+  if (!state.last_owner.empty()) migrate_last_writer(volume);
   // The upgrade has stopped every writer, so the record gets none. One that has not released the
   // volume can have left a write on some replicas, which the next generation fences.
-  if (former_owner.empty() && Revision{generation} != volume.origin.revision_base) {
+  if (!former_owner.empty()) return;
+  // A server that has missed the upgrade can still run beside that writer.
+  volume.has_unconfirmed_fence = true;
+  // A rebuild has fenced the writer already, and get_owner_generation recognizes its generation.
+  if (Revision{generation} != volume.origin.revision_base) {
     volume.generation = Generation{generation + 1};
   }
 }

@@ -14,6 +14,8 @@ enum class TokenId : uint64_t { none = 0 };
 
 /// The `last_claim` of a new volume.
 inline constexpr Generation kInitialClaim{1};
+/// Identifies the last writer of a migrated record, if that had no token.
+inline constexpr TokenId kMigratedWriterToken{UINT64_MAX};
 inline constexpr size_t kMaximumPredecessorCount = 2;
 
 /// Identifies a session, which is one cache of a volume's blocks, across its connections.
@@ -69,6 +71,9 @@ struct SessionState {
   Revision challenge = Revision::none;
   /// The latest activation of `last_writer`. Only its release ends the ownership.
   Uuid last_writer_activation;
+  /// Of a migrated record: `last_writer` has missed another owner's writes unless its limit exceeds
+  /// this.
+  Generation outdated_limit = Generation::none;
   UnknownFields unknown_fields;
 };
 

@@ -13,6 +13,8 @@ struct VolumeOwnership {
   Generation generation = Generation::none;
   std::string owner;
   std::vector<std::string> fenced_owners;
+  /// The client of an activation that has not claimed, or empty.
+  std::string activated_client;
 };
 
 /// A shard's view of the part of the map that is not specific to a disk.

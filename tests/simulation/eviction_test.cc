@@ -1,5 +1,6 @@
 // Connections that must not write, and the commands that promise it.
 
+#include "protocol/access.h"
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
 #include "support/expected_failure.h"
@@ -242,6 +243,25 @@ TEST_F(EvictionTest, HostsThatReachTheirOwnControllersOverLoopbackAreTwoOwners) 
     const Result<void> second = co_await write_from_host(1);
     EXPECT_TRUE(!second && second.error().code == ErrorCode::fenced);
     co_return co_await write_from_host(0);
+  });
+}
+
+TEST_F(EvictionTest, ReplicaThatLacksAClaimRefusesNoCertificateThatIsFencedElsewhere) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    for (const char* host : {"a", "b"}) fabric.set_identity(host, {kClientRole, "app", {"volume"}});
+    const std::array networks = {fabric.create_network("a"), fabric.create_network("b")};
+    VolumeClient evicted(*networks[0], {.controllers = cluster.get_controller_addresses()});
+    EVAC_CO_TRY(
+        co_await EVAC_CO_TRY(co_await evicted.open_volume("volume"))->write(0, make_block(1)));
+    co_await fence_volume(gateway);
+    VolumeClient successor(*networks[1], {.controllers = cluster.get_controller_addresses()});
+    const Connection connection = EVAC_CO_TRY(co_await successor.open_volume("volume"));
+    co_await sleep_for(kStartTime);
+    const std::string lagging_host = get_server(entry.current[0]).get_host();
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link(controller.get_host(), lagging_host);
+    }
+    co_return co_await connection->write(0, make_block(2));
   });
 }
 

@@ -155,6 +155,8 @@ class CompletionPlanner {
     }
     if (found.record) volume.size_bytes = std::max(volume.size_bytes, found.record->size_bytes);
     planner_.extend_to_data(volume, found);
+    // No sweep has compared the members of the added extents.
+    if (volume.size_bytes != stored.size_bytes) volume.settled_generation = Generation::none;
     return encode_value(volume) != encode_value(stored) ? std::optional(volume) : std::nullopt;
   }
 

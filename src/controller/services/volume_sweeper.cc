@@ -37,9 +37,12 @@ class VolumeSweeper {
            controller_.cache.is_confirmed();
   }
 
+  /// A rebuild of the map ends the sweep, because it can give the settled extents other members.
   Task<void> sweep_volume(VolumeId id, Generation generation) {
+    const Revision revision_base = get_revision_base();
     std::vector<bool> is_extent_settled;
-    for (Duration delay = kSweepInterval; needs_sweep(id, generation);
+    for (Duration delay = kSweepInterval;
+         needs_sweep(id, generation) && get_revision_base() == revision_base;
          delay = std::min(2 * delay, kMaximumSweepRetryDelay)) {
       is_extent_settled.resize(controller_.get_map().get_extent_count(id));
       std::ignore = co_await run_concurrently(
@@ -50,14 +53,26 @@ class VolumeSweeper {
             }
             co_return {};
           });
-      // The replicas of an extent that is added later start with the generation.
+      const auto settle_volume = [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+        if (get_revision_base() != revision_base ||
+            controller_.get_map().get_extent_count(id) != is_extent_settled.size()) {
+          return make_error(ErrorCode::conflict, "the extents of volume={} have changed", id);
+        }
+        volume.settled_generation = std::max(volume.settled_generation, generation);
+        return {};
+      };
       if (std::ranges::count(is_extent_settled, false) == 0 &&
-          co_await commit_settled_generation(id, generation)) {
+          co_await update_volume(controller_.cache, id, settle_volume)) {
         break;
       }
       co_await sleep_for(delay);
     }
     swept_volumes_.erase(id);
+  }
+
+  Revision get_revision_base() const {
+    const std::optional<ClusterRecord>& cluster = controller_.get_map().get_cluster();
+    return cluster ? cluster->revision_base : Revision::none;
   }
 
   Task<Result<void>> resolve_extent(ExtentId extent, Generation generation) {
@@ -74,14 +89,6 @@ class VolumeSweeper {
         controller_.replicas.call_replica(disk, extent, observed,
                                           ResolveExtentRequest{{.generation = generation}})));
     co_return {};
-  }
-
-  Task<Result<Revision>> commit_settled_generation(VolumeId id, Generation generation) {
-    return update_volume(
-        controller_.cache, id, [generation](VolumeRecord& volume, Transaction&) -> Result<void> {
-          volume.settled_generation = std::max(volume.settled_generation, generation);
-          return {};
-        });
   }
 
   ControllerState& controller_;

@@ -107,7 +107,7 @@ Task<Result<std::shared_ptr<Volume>>> open_device_volume(VolumeClient& client,
   const OpenOptions open_options{
       .is_read_only = options.is_read_only,
       .volume_uuid = compute_volume_uuid(lookup.cluster.id, lookup.volume),
-      .token = identity->get_token(lookup.volume),
+      .token = identity->get_token(),
       .is_local_token = true};
   EVAC_CO_TRY(check_device_volume(format_backend(*identity), lookup));
   co_return co_await client.open_volume(options.volume_name, open_options);

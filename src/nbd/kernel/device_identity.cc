@@ -14,13 +14,11 @@ bool DeviceIdentity::matches_volume(const ClusterRecord& cluster,
                  : creation_id == volume.creation_id;
 }
 
-SessionToken DeviceIdentity::get_token(const VolumeRecord& volume) const {
+SessionToken DeviceIdentity::get_token() const {
   if (binding) return binding->token;
-  // The age of the cache is unknown, so it is valid only if its host was the last writer, or if
-  // nobody has ever written.
-  const TokenId last_writer = volume.sessions.last_writer;
-  return {last_writer != TokenId::none ? last_writer : make_session_token(volume).id,
-          kInitialClaim};
+  // The age of the cache is unknown, so it is valid only if its host was the last writer at the
+  // upgrade, or if nobody has ever written.
+  return {kMigratedWriterToken, kInitialClaim};
 }
 
 DeviceIdentity make_device_identity(const ClusterRecord& cluster, const VolumeRecord& volume) {

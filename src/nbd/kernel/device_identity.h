@@ -16,7 +16,7 @@ struct DeviceIdentity {
 
   bool matches_volume(const ClusterRecord& cluster, const VolumeRecord& volume) const;
   /// Returns the token for a process that serves the device.
-  SessionToken get_token(const VolumeRecord& volume) const;
+  SessionToken get_token() const;
 
   std::string volume_name;
   Uuid creation_id;

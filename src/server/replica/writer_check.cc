@@ -46,6 +46,13 @@ Task<Result<void>> check_writer(ShardView& view, const RpcPeer& peer,
   const bool is_valid = !volume->is_shared && may_write(*volume, peer) && major == generation &&
                         generation != Generation::none;
   if (is_valid) co_return {};
+  // A claim keeps the generation of its activation, so this view can lack it.
+  if (generation == volume->generation && major == generation && volume->owner.empty() &&
+      volume->activated_client.starts_with(peer.identity->name + "@")) {
+    co_return make_error(ErrorCode::unavailable,
+                         "map revision={} lacks the claim of generation={} of volume={}",
+                         view.get_revision(), generation, id);
+  }
   co_return make_error(
       ErrorCode::fenced,
       "write refused: name={} is fenced from volume={} or does not own version={}; "

@@ -108,12 +108,42 @@ TEST_F(OwnershipMachineTest, MigrationKeepsOnlyTheExportNameOfTheWriterEligible)
   migrate_volume_ownership(volume);
   EXPECT_EQ(encode_value(volume), expected);
   EXPECT_FALSE(volume.is_settled());
+  EXPECT_TRUE(volume.has_unconfirmed_fence);
+  EXPECT_FALSE(is_eligible(volume, {kMigratedWriterToken, kInitialClaim}));
   EXPECT_FALSE(is_eligible(volume, {TokenId{8}, Generation{50}}));
   SessionIdentity session{{TokenId{7}, Generation{20}}, {}, "b"};
   EXPECT_EQ(open_session(session), refused);
   session.client = "a";
   EXPECT_EQ(open_session(session), granted);
   EXPECT_EQ(apply_event(ClaimEvent{session}), granted);
+}
+
+TEST_F(OwnershipMachineTest, MigrationKeepsACleanlyClosedWriterUnlessAnotherOwnerHasFollowedIt) {
+  volume.generation = volume.settled_generation = Generation{50};
+  volume.old_former_owner.stored_value = "a";
+  volume.old_preceding_generation.stored_value = Generation{30};
+  volume.old_host_cache_history.stored_value.writer_id = TokenId{7};
+  migrate_volume_ownership(volume);
+  EXPECT_TRUE(volume.is_settled());
+  EXPECT_FALSE(volume.has_unconfirmed_fence);
+  EXPECT_TRUE(is_eligible(volume, {TokenId{8}, Generation{51}}));
+  SessionIdentity session{{TokenId{7}, Generation{30}}, {}, "a"};
+  EXPECT_EQ(open_session(session), refused);
+  session.token.limit = Generation{31};
+  EXPECT_EQ(open_session(session), granted);
+  EXPECT_EQ(apply_event(ClaimEvent{session}), granted);
+}
+
+TEST_F(OwnershipMachineTest, MigrationLetsTheLastOwnerResumeADeviceWithoutAToken) {
+  volume.generation = Generation{50};
+  volume.owner = "a";
+  migrate_volume_ownership(volume);
+  SessionIdentity device{{kMigratedWriterToken, kInitialClaim}, {}, "b"};
+  EXPECT_EQ(open_session(device), refused);
+  device.client = "a";
+  EXPECT_EQ(open_session(device), granted);
+  start_writer("a");
+  EXPECT_EQ(open_session(device, true), refused);
 }
 
 }  // namespace

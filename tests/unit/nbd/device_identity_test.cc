@@ -10,8 +10,7 @@ namespace {
 TEST(DeviceIdentityTest, BackendKeepsTheTokenOfTheFirstOpen) {
   const SessionToken token{TokenId{9}, Generation{7}};
   const DeviceIdentity identity{"scans", {1, 2}, {{{3, 4}, {5, 6}, token}}};
-  const VolumeRecord volume{.sessions = {.last_writer = TokenId{8}, .last_claim = Generation{50}}};
-  EXPECT_EQ(parse_backend(format_backend(identity))->get_token(volume), token);
+  EXPECT_EQ(parse_backend(format_backend(identity))->get_token(), token);
   EXPECT_FALSE(parse_backend(format_backend(identity) + " 8"));
 }
 
@@ -20,8 +19,7 @@ TEST(DeviceIdentityTest, BackendOfEarlierReleasePermitsOnlyTheLatestOwner) {
       parse_backend(fmt::format("evacstore scans {}", Uuid{1, 2})).value();
   EXPECT_TRUE(identity.matches_volume({}, {.creation_id = {1, 2}}));
   EXPECT_FALSE(identity.matches_volume({}, {.creation_id = {1, 3}}));
-  const VolumeRecord volume{.sessions = {.last_writer = TokenId{8}, .last_claim = Generation{50}}};
-  EXPECT_EQ(identity.get_token(volume), (SessionToken{TokenId{8}, kInitialClaim}));
+  EXPECT_EQ(identity.get_token(), (SessionToken{kMigratedWriterToken, kInitialClaim}));
 }
 
 TEST(ExportNameTest, MalformedTokenSelectsNoVolume) {
