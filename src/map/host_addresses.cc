@@ -27,13 +27,15 @@ bool is_same_host(const VolumeRecord& volume, const std::string& owner,
     has_source |= !address.is_observed();
     // Several hosts can have one private source address. In doubt, a fence covers them all.
     if (address.is_observed() && is_fenced) continue;
-    has_other_address |= std::ranges::count(entry->addresses, address.name, &HostAddress::name) == 0;
+    has_other_address |=
+        std::ranges::count(entry->addresses, address.name, &HostAddress::name) == 0;
   }
   return has_source && !has_other_address;
 }
 
 void record_owner_addresses(VolumeRecord& volume, std::vector<HostAddress> addresses) {
-  const auto entry = std::ranges::find(volume.owner_addresses, volume.owner, &OwnerAddresses::owner);
+  const auto entry =
+      std::ranges::find(volume.owner_addresses, volume.owner, &OwnerAddresses::owner);
   if (entry != volume.owner_addresses.end()) {
     for (const HostAddress& stored : entry->addresses) {
       if (stored.is_observed() &&

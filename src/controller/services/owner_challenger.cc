@@ -26,8 +26,9 @@ Task<Result<Revision>> OwnerChallenger::run_challenge(VolumeId id) {
         sessions_.has_owner_report_since(id, start_time)) {
       break;
     }
-    const bool is_disconnected = volume->sessions.writer && sessions_.get_writer_presence(*volume) ==
-                                                                WriterPresence::disconnected;
+    const bool is_disconnected =
+        volume->sessions.writer &&
+        sessions_.get_writer_presence(*volume) == WriterPresence::disconnected;
     if (is_disconnected || get_now() >= start_time + timeout_) co_return challenge;
     co_await sleep_for(kChallengePollInterval);
   }

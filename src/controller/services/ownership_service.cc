@@ -170,7 +170,7 @@ Task<Result<bool>> OwnershipService::needs_challenge(const ActivateSessionReques
       names_.resolve_owner_name(volume, peer, header.client, header.hosts)};
   // Another host cannot claim the volume, so its open waits for nothing.
   const bool is_owner = session.client == volume.owner;
-  co_return is_owner && has_other_writer(volume, session) &&
+  co_return is_owner&& has_other_writer(volume, session) &&
       (request.is_new_token || is_eligible(volume, header.token)) &&
       sessions_.get_writer_presence(volume) == WriterPresence::unknown;
 }
