@@ -20,7 +20,7 @@ conflict with any other change of a record, it builds the transaction again.
 
 An offline member of `next` does not stop a cutover, because its copy still exists.
 
-**Test.** `CutoverCommitTest.RefusesCutoverThatWasBuiltBeforeItsTargetFailed`.
+**Test.** `CutoverCommitTest.RefusesCutoverThatWasBuiltBeforeItsTargetFailed`, and `spec/cutover.pml`.
 
 **Cost.** A cutover takes up to four of a transaction's 128 conditions instead of one, so a batch in a large fleet has 30 cutovers
 instead of 120 (computed). A storm on 12,000 disks at 15 MB/s each needs 170 cutovers of 1 GiB a second.

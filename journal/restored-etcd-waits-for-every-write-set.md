@@ -45,6 +45,6 @@ shows the rollback, and neither history is freed.
 ## Tests and cost
 
 `ConfirmationRuleTest`, `MapConfirmationTest`, and `test_outdated_servers_on_a_rolled_back_map_serve_no_overwritten_data`, whose case of seven servers was an
-expected failure. The rule counts servers and has no interleavings, so it has no Spin model.
+expected failure. `spec/confirmation.pml` checks the rule for every write set and every set of silent servers.
 
 A cluster below 50 servers now waits after a power loss if three servers in several racks stay down. `evac status` names them.
