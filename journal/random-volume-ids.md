@@ -21,4 +21,5 @@ migrated volumes can still have that.
 gets the refusal. Scripted simulations inject sequential ids; random seeds and real processes use random ones.
 
 **Costs.** An id takes 5 to 8 bytes instead of 1 to 3 in a record. After about 2 million creations or 32 rebuilds,
-ids exceed 2^53, which JSON parsers with floating-point numbers round. Creations still share one counter.
+ids exceed 2^53, which JSON parsers with floating-point numbers round, so `--json` prints every id as a string. A type that
+changed with the value would break a script only after years. Creations still share one counter.

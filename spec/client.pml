@@ -95,11 +95,11 @@ inline refetch_block(r, d) {
 }
 
 #define IS_SEARCH_COMPLETE(r) \
-  (HAS_RULE(base_all_write_set) -> IS_WRITE_COMPLETE(r) : HAS_TWO(rounds[r].answered & CURRENT(r)))
+  (HAS_RULE(query_all_write_set) -> IS_WRITE_COMPLETE(r) : HAS_TWO(rounds[r].answered & CURRENT(r)))
 
 inline complete_search(r) {
-  highest_base = (AT_OR_BELOW(r, 0) == rounds[r].answered -> 0 : issued_version[0]);
-  REPORT_REACHED(highest_base > acknowledged_version, unacknowledged_base);
+  final_version = (AT_OR_BELOW(r, 0) == rounds[r].answered -> 0 : issued_version[0]);
+  REPORT_REACHED(final_version > acknowledged_version, unacknowledged_final);
   end_round(r)
 }
 
@@ -119,9 +119,9 @@ inline start_write_back(r, E, w) {
    rounds[r].phase == writing_back && !(rounds[r].is_partial && HAS_RULE(write_back_whole_block)))
 /* Only the search is modelled with the wait, so the other checks do not rely on it. */
 #define AWAITS_FENCED_WRITE(r, d) \
-  (rounds[r].phase == searching && HAS_RULE(base_waits_for_fenced_writes) && \
+  (rounds[r].phase == searching && HAS_RULE(query_waits_for_fenced_writes) && \
    (CONTAINS(rounds[0].admitted, d) || \
-    CONTAINS(stalled_disks, d) && HAS_RULE(base_waits_for_expired_writes)))
+    CONTAINS(stalled_disks, d) && HAS_RULE(query_waits_for_expired_writes)))
 #define CAN_ADMIT(r, d) \
   (CONTAINS(ACTIVE_MEMBERS(rounds[r].epoch), d) && ACCEPTS_EPOCH(d, rounds[r].epoch) && \
    !CONTAINS(rounds[r].admitted | rounds[r].answered, d))
@@ -201,12 +201,12 @@ end:
        start_write(CLIENT, EPOCH, 0) }
   :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_WRITER(CLIENT) && CAN_START_WRITE(1) ->
        start_write(CLIENT, EPOCH, 1) }
-  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_READER(CLIENT) && !BASE_SEARCH &&
+  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_READER(CLIENT) && !FINALITY_QUERY &&
               (!LATE_WRITES || EPOCH == 0 && map_epoch < 2 && base_version == 255) &&
               CHECKS_READS && (COMPLETED_VERSION > 0 || QUERIES_EVERY_READ) ->
        start_operation(CLIENT, EPOCH, reading, (VOLUME == READ_MODIFY_WRITE)) }
-  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_READER(CLIENT) && BASE_SEARCH &&
-              highest_base == 255 -> start_operation(CLIENT, EPOCH, searching, 1) }
+  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_READER(CLIENT) && FINALITY_QUERY &&
+              final_version == 255 -> start_operation(CLIENT, EPOCH, searching, 1) }
   :: d_step { IS_AT_EPOCH(searching) && IS_SEARCH_COMPLETE(CLIENT) -> complete_search(CLIENT) }
   :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && CAN_WRITE_BACK(EPOCH, 0) ->
        start_write_back(CLIENT, EPOCH, 0) }

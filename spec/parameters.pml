@@ -55,9 +55,10 @@
 #define PARTIAL_READS 0
 #endif
 
-/* With READ_MODIFY_WRITE, the second writer searches for the highest version instead of reading. */
-#ifndef BASE_SEARCH
-#define BASE_SEARCH 0
+/* With READ_MODIFY_WRITE, the second writer asks the whole write set for the highest version
+ * instead of reading. visibility.pml has the other conditions of finality. */
+#ifndef FINALITY_QUERY
+#define FINALITY_QUERY 0
 #endif
 
 /* 0 disables the reductions that concern reads and synchronizations. */
@@ -135,8 +136,8 @@ mtype:rule = {
   write_all_three, write_two_current, write_one_epoch,
   read_verified_only, read_floor, read_one_epoch, write_back_whole_block,
   refetch_recounts_holders,
-  base_all_write_set, base_waits_for_fenced_writes,
-  expired_write_unacknowledged, base_waits_for_expired_writes,
+  query_all_write_set, query_waits_for_fenced_writes,
+  expired_write_unacknowledged, query_waits_for_expired_writes,
   offer_above_view, offer_no_cutover, offer_keeps_majority,
   synchronize_all_next, cutover_same_epoch, retain_former_next,
   quorum_two_answers, quorum_verified_only, absence_is_recorded, copy_if_newer, copy_floor,

@@ -3,7 +3,7 @@
 mtype:property = {
   all_properties,
   copy_count, no_stale_read, no_inversion, write_order, abandoned_write, no_lost_update,
-  no_undone_write, whole_block, intact_copy
+  no_late_write, whole_block, intact_copy
 };
 
 #define IS_CHECKED(name) (PROPERTY == name || PROPERTY == all_properties)
@@ -11,7 +11,7 @@ mtype:property = {
 byte acknowledged_version;  /* the highest one */
 byte returned_version;      /* the highest one that a read returned, if it is above that */
 byte base_version = 255;    /* the lowest one on which the second writer bases a partial write */
-byte highest_base = 255;    /* the same, if it has searched for the highest version */
+byte final_version = 255;   /* the result of its finality query */
 byte rollback_count;
 byte failure_count;
 byte corruption_count;
@@ -66,15 +66,15 @@ inline check_write(r) {
 
 #define HAS_INTACT_COPY \
   ((MEMBERS(map_epoch) & HOLDERS & ~failed_disks & (~corrupt_disks | READ_ERROR_DISKS)) != 0)
-#define HAS_WRITE_ABOVE_BASE \
-  ((MEMBERS(map_epoch) & SELECT_DISKS(stored_version, > highest_base)) != 0)
+#define HAS_WRITE_ABOVE_FINAL \
+  ((MEMBERS(map_epoch) & SELECT_DISKS(stored_version, > final_version)) != 0)
 
 #define INVARIANT_STEPS \
   :: d_step { IS_CHECKED(intact_copy) && acknowledged_version > 0 && !HAS_INTACT_COPY && \
               (rollback_count + failure_count + corruption_count < 3 || READ_ERROR_DISKS != 0) -> \
        CHECK(intact_copy, false) } \
-  :: d_step { IS_CHECKED(no_undone_write) && HAS_WRITE_ABOVE_BASE -> \
-       CHECK(no_undone_write, false) } \
+  :: d_step { IS_CHECKED(no_late_write) && HAS_WRITE_ABOVE_FINAL -> \
+       CHECK(no_late_write, false) } \
   :: d_step { IS_CHECKED(copy_count) && !HAS_ENOUGH_COPIES -> CHECK(copy_count, false) } \
   :: d_step { IS_CHECKED(no_lost_update) && acknowledged_version > base_version -> \
        CHECK(no_lost_update, false) }

@@ -48,7 +48,7 @@ def write_outdated_block(cluster: LocalCluster, volume: str, block: int) -> Any:
 
 
 def write_to_one_replica(cluster: LocalCluster, disk_id: str, block: int) -> None:
-    volume_id = next(volume["id"] for volume in cluster.run_json("volume", "list")
+    volume_id = next(int(volume["id"]) for volume in cluster.run_json("volume", "list")
                      if volume["name"] == "takeover")
     epoch = cluster.locate_block("takeover", block)["epoch"]
     connection = rpc_connection.RpcConnection(cluster.get_disk(disk_id)["address"], None)

@@ -63,7 +63,7 @@ def connect_controller(cluster, identity):
 
 
 def get_volume_id(cluster, name):
-    return {row["name"]: row["id"] for row in cluster.run_json("volume", "list")}[name]
+    return {row["name"]: int(row["id"]) for row in cluster.run_json("volume", "list")}[name]
 
 
 def connect_replica(cluster, volume, identity):

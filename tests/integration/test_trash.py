@@ -16,7 +16,9 @@ def create_deleted_volume(cluster, name):
     contents = create_filled_volume(cluster, name, MIB)
     wait_for_release(cluster, name)
     disks = cluster.locate_block(name, 0)["disks"]
-    return contents, disks, cluster.run_json("volume", "delete", name)["id"]
+    volume_id = cluster.run_json("volume", "delete", name)["id"]
+    assert isinstance(volume_id, str), "a JSON number above 2^53 loses digits in jq and JavaScript"
+    return contents, disks, volume_id
 
 
 def is_write_refused(handle):

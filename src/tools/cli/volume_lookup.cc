@@ -48,7 +48,8 @@ Json convert_to_json(const VolumeRecord& volume) {
   const bool is_striped = volume.stripe_width > 1;
   return {
       {"name", volume.name},
-      {"id", std::to_underlying(volume.id)},
+      // Many JSON parsers round numbers above 2^53.
+      {"id", fmt::to_string(std::to_underlying(volume.id))},
       {"size_bytes", volume.size_bytes},
       {"reserved_bytes", volume.reserved_bytes},
       {"shared", volume.is_shared},
