@@ -78,7 +78,7 @@ Task<Result<void>> ExclusiveSession::prepare_write(const Connection& connection)
   if (!state_.is_writing()) {
     // The write of a closed connection must not make the token of its successor ineligible.
     if (connection.gate) co_await connection.gate();
-    if (state_.get_state() == State::refused && !state_.has_claimed()) {
+    if (state_.can_displace_owner()) {
       const Duration timeout =
           std::min(get_context().session_timeouts.refused_claim, get_context().io_timeout / 2);
       const Result<std::string> refusal =

@@ -90,6 +90,7 @@ void SessionStateMachine::complete_activation(Uuid activation_id, const SessionR
 
 void SessionStateMachine::abandon_activation(const VolumeRecord& volume) {
   EVAC_CHECK(state_ == State::opening && token_.limit == Generation::none);
+  is_activation_abandoned_ = true;
   refuse_session(fmt::format(
       "write refused: this connection to volume '{}' was opened without a controller; reconnect "
       "to write",

@@ -52,6 +52,11 @@ class SessionStateMachine {
   /// See SessionReport::write_generation.
   std::optional<Generation> get_write_generation() const;
   bool has_claimed() const { return has_claimed_; }
+  /// True if the map has excluded the session before its first write, possibly for an owner that
+  /// has become unreachable since.
+  bool can_displace_owner() const {
+    return state_ == State::refused && !has_claimed_ && !is_activation_abandoned_;
+  }
   /// True if the map can record the session as the writer, now or after a delayed request.
   bool needs_release(const VolumeRecord& volume) const;
 
@@ -94,6 +99,7 @@ class SessionStateMachine {
   /// No other session can have written under the generations from the first to the second.
   Generation activation_generation_ = Generation::none;
   Generation generation_ = Generation::none;
+  bool is_activation_abandoned_ = false;
   bool has_requested_claim_ = false;
   bool has_claimed_ = false;
   ReplicaRefusal replica_refusal_;

@@ -35,8 +35,11 @@ class CachedBlockTest : public ScriptedClusterTest {
     });
   }
 
-  /// Sets the second page to 2 through a gateway of the same owner.
+  /// Sets the second page to 2 through a gateway of the same owner, while the first is silent.
   Task<Result<void>> write_as_other_client() {
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link("client", controller.get_host());
+    }
     std::optional<Result<void>> result;
     const auto run_program = [&](Network& network) -> Task<void> {
       VolumeClient client(network, {.controllers = cluster.get_controller_addresses()});
@@ -45,6 +48,9 @@ class CachedBlockTest : public ScriptedClusterTest {
     };
     const Machine machine(simulator, fabric, "other", run_program);
     while (!result) co_await sleep_for(10ms);
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.unblock_link("client", controller.get_host());
+    }
     co_return *result;
   }
 };

@@ -240,12 +240,17 @@ TEST_F(FullReplicaTest, PartialTrimNeedsNoSpaceAfterWriteThatNoReplicaStored) {
   });
 }
 
-TEST_F(FullReplicaTest, PartialTrimKeepsFailedWriteThatAReplicaStored) {
+TEST_F(FullReplicaTest, PartialTrimReplacesFailedWriteThatOneReplicaStored) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client, 1));
     EVAC_CO_TRY(co_await writer->write_zeroes(0, kBlockSize));
     EVAC_CO_TRY(co_await writer->write_zeroes(kFittingBlockCount * kBlockSize, kPageSize));
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 2);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 0);
+    for (const DiskId disk : entry.current) {
+      const auto response = EVAC_CO_TRY(co_await call_replica(
+          client, disk, Generation::none, ReadBlockRequest{.index = kFittingBlockCount}));
+      EXPECT_TRUE(response.block.data.empty());
+    }
     co_return {};
   });
 }
@@ -261,9 +266,9 @@ TEST_F(FullReplicaTest, ReadsSpreadNoRefusedWriteIntoReserve) {
   });
 }
 
-TEST_F(FullReplicaTest, OwnersOtherConnectionReadsRefusedBlocksWithoutDelay) {
+TEST_F(FullReplicaTest, OwnersNextSessionReadsRefusedBlocksWithoutDelay) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    EVAC_CO_TRY(co_await create_refused_writes(client));
     VolumeClient other_client(*client_network, {.controllers = cluster.get_controller_addresses()});
     const auto volume = EVAC_CO_TRY(co_await other_client.open_volume("volume"));
     const auto read_values = [&]() -> Task<Result<std::vector<std::byte>>> {

@@ -129,13 +129,15 @@ TEST_F(RangeTest, PartialWriteKeepsTheBytesOfARangeWriteBeforeIt) {
   });
 }
 
-TEST_F(RangeTest, PartialWriteIncludesEachBlockOfAFailedRangeWrite) {
+TEST_F(RangeTest, PartialWriteFencesEachBlockOfAFailedRangeWrite) {
   run_on_volume(2, [&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
     EXPECT_FALSE(co_await volume.write(0, make_blocks(2, kNewValue)));
     for (Machine& server : cluster.get_servers()) server.start_process();
+    const Generation generation = map.find_volume(extent.volume)->generation;
     EVAC_CO_TRY(co_await volume.write(kBlockSize, make_block(9).slice(0, 1)));
-    EXPECT_THAT(co_await read_values(volume, 1, 1), ElementsAre(kNewValue));
+    EXPECT_GT(map.find_volume(extent.volume)->generation, generation);
+    EXPECT_THAT(co_await read_values(volume, 0, 2), ElementsAre(kOldValue, kOldValue));
     co_return {};
   });
 }

@@ -21,6 +21,12 @@ class RefusedWriteTest : public ScriptedTakeoverTest {
     while (!is_fenced) co_await sleep_for(1ms);
   }
 
+  void reconnect_controllers() {
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.unblock_link(controller.get_host(), "client");
+    }
+  }
+
   /// Tells the replicas of `extent` of a later writer, as its read does.
   Task<Result<void>> fence_replicas(VolumeClient& client) {
     co_return co_await run_concurrently(
@@ -89,6 +95,7 @@ TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefu
     const auto stored = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0]));
     EXPECT_EQ(stored.block.version.minor, 2);
     for (const DiskId disk : others) fabric.unblock_link(get_server(disk).get_host(), "client");
+    reconnect_controllers();
     co_await write.join();
     EXPECT_THAT(*refusal, testing::HasSubstr("refused"));
 
@@ -101,7 +108,7 @@ TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefu
   });
 }
 
-TEST_F(RefusedWriteTest, GatewayWithoutControllersRefusesAWriteBesideALaggingAndASilentServer) {
+TEST_F(RefusedWriteTest, GatewayWithoutControllersHoldsAWriteBesideALaggingAndASilentServer) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
@@ -110,7 +117,15 @@ TEST_F(RefusedWriteTest, GatewayWithoutControllersRefusesAWriteBesideALaggingAnd
     }
     co_await fence_from_another_host();
     get_server(entry.current[1]).pause_process();
-    EXPECT_EQ(get_error_code(co_await owner->write(0, make_block(2))), ErrorCode::fenced);
+    std::optional<Result<void>> result;
+    TaskScope write;
+    write.spawn(internal::store_result(owner->write(0, make_block(2)), result));
+    co_await sleep_for(5s);
+    // Only a controller can tell a fence from a barrier.
+    EXPECT_FALSE(result.has_value());
+    reconnect_controllers();
+    co_await write.join();
+    EXPECT_EQ(get_error_code(*result), ErrorCode::fenced);
     const auto stored = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0]));
     EXPECT_EQ(stored.block.data.get_span().back(), std::byte{1});
     co_return {};
@@ -158,6 +173,7 @@ TEST_F(RefusedWriteTest, ReplicasThatLagBehindTheFenceDoNotConfirmARefusal) {
       cluster.inject_faults(get_slot(disk), {.heal = true});
       fabric.unblock_link(get_holder().get_host(), get_server(disk).get_host());
     }
+    for (Machine& controller : cluster.get_controllers()) controller.resume_process();
     co_await sleep_for(10s);
     EXPECT_EQ(co_await read_block(owner), 2);
     co_return {};

@@ -97,7 +97,7 @@ TEST_F(TakeoverTest, BlockThatAReconnectedOwnerReadsBeforeItsFirstWriteStaysUnch
   });
 }
 
-TEST_F(TakeoverTest, ReconnectedOwnerCannotWriteIfAnUnreachableReplicaHasChangedItsRead) {
+TEST_F(TakeoverTest, UnreachableReplicaCannotChangeTheReadOfAReconnectedOwner) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await abandon_write(gateway));
     const Connection reconnected = co_await connect(other, "a");
@@ -105,7 +105,8 @@ TEST_F(TakeoverTest, ReconnectedOwnerCannotWriteIfAnUnreachableReplicaHasChanged
     EXPECT_EQ(co_await read_block(reconnected), kAcknowledgedValue);
     get_holder().resume_process();
     co_await spread_abandoned_write();
-    EXPECT_THAT(co_await get_refusal(reconnected), testing::HasSubstr("since it was read"));
+    EVAC_CO_TRY(co_await reconnected->write(kBlockSize, make_block(2)));
+    co_await expect_reads(reconnected, kAcknowledgedValue);
     co_return {};
   });
 }
