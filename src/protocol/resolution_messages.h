@@ -74,6 +74,8 @@ struct AcceptBlockRequest {
   Version source_version;
   /// A read can proceed without this write, so it gets only the space of a client.
   bool is_optional = false;
+  /// Restores the contents of the version that the replica stores, also if that is fenced.
+  bool is_restoration = false;
 };
 
 }  // namespace evac

@@ -22,6 +22,7 @@ class BadSectorTest : public ScriptedExtentTest {
     for (uint8_t index = 0; index < kBlockCount; ++index) {
       EVAC_CO_TRY(co_await volume->write(index * kBlockSize, make_block(index + 1)));
     }
+    co_await volume->close();
     co_await sleep_for(kStartTime);
     entry = *map.find_entry(extent);
     co_return {};

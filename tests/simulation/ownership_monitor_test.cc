@@ -11,6 +11,7 @@ using Connection = OwnershipMonitor::Connection;
 class OwnershipMonitorTest : public testing::Test {
  protected:
   OwnershipMonitorTest() {
+    volume.sessions.is_initialized = true;
     EVAC_CHECK(
         map_.apply(encode_record(kClusterKey, ClusterRecord{.extent_blocks = 1}), Revision{1})
             .has_value());

@@ -32,10 +32,13 @@ TEST_F(UnwritableMemberTest, RepairFinishesAlthoughTheMemberCannotStoreItsBallot
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
     EVAC_CO_TRY(co_await volume->write(0, make_block(7)));
     co_await sleep_for(kStartTime);
-    const VolumeRecord record = *map.find_volume(extent.volume);
+    VolumeRecord record = *map.find_volume(extent.volume);
     EVAC_CO_TRY(co_await write_block(client, entry.current[2], record.generation, 8, 2));
-    EVAC_CO_TRY(co_await client.get_controllers().call(
-        FenceVolumeRequest{record.id, map.get_revision(), record.owner}));
+    // `volume fence` would leave the leader's sweep the time to discard that write.
+    apply_ownership_event(record, EvictEvent{}, database.get_revision());
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(
+        co_await store->commit({.changes = {encode_record(make_volume_key(record.id), record)}}));
     cluster.inject_faults(get_slot(entry.current[0]), {.write_error_rate = 1});
     cluster.inject_faults(get_slot(entry.current[1]), {.fail = true});
     co_await sleep_for(20s);

@@ -109,7 +109,8 @@ class Restoration {
         co_await disk_.store->read_block(extent_, index, IoPriority::repair);
     if (!block || block->version != version) co_return false;
     for (const DiskId member : members) {
-      AcceptBlockRequest request{make_header(member), *block};
+      AcceptBlockRequest request{
+          .header = make_header(member), .block = *block, .is_restoration = true};
       // The next comparison shows the result.
       std::ignore = co_await shard_.directory.call(std::move(request));
     }

@@ -99,7 +99,10 @@ Task<Result<AcceptBlockRequest::Response>> ResolutionService::accept_block(
   if (target.is_stale()) co_return AcceptBlockRequest::Response{target.make_status()};
   EVAC_CO_TRY(check_intact(request.block));
   const Block& block = request.block;
-  EVAC_CO_TRY(check_write_back(shard_.view, *target.disk, *target.replica, block));
+  if (!request.is_restoration ||
+      target.disk->store->get_block_info(target.extent, block.index).version != block.version) {
+    EVAC_CO_TRY(check_write_back(shard_.view, *target.disk, *target.replica, block));
+  }
   const ReplicaStatus status = EVAC_CO_TRY(
       co_await store_blocks(target, std::vector(1, block), Generation::none,
                             request.is_optional ? SpaceClass::client : SpaceClass::repair));

@@ -176,7 +176,7 @@ bool OwnershipMonitor::is_permitted_change(const Operation& earlier, const Opera
   if (&writer.cache != &reader.cache) return false;
   if (writer.number >= reader.number) return write.end >= earlier.start;
   // Before its claim, the destination of a migration fences no unanswered write of its own guest.
-  return reader.is_standby && earlier.start < reader.first_write_end &&
+  return reader.is_standby && !earlier.is_write && earlier.start < reader.first_write_end &&
          (!write.is_successful || write.end >= earlier.start);
 }
 
