@@ -1,18 +1,59 @@
 # Writer sessions: the client
 
-**State: written, but never linked or run.** It has no new test, user docs or changelog entry. Old tests
-still use the deleted read logs, host caches and generation limits, and do not compile.
+[The controller's record](writer-sessions-controller.md) compares sessions with patching and with a primary.
 
-A writer used to read first and fence at its first write. `SessionStateMachine` now fences at the open, and
-`ExclusiveSession` sends its requests. These decisions are reasoned, not tested:
+## Problem
 
-- A replica's refusal can be a barrier, an open or another writer, so the session repeats its claim. A grant at the
-  same generation refuses the session. A fenced writer without controllers thus waits instead of getting `EPERM`.
-- A batch is repeated inside its block's queue. If its callers repeated it, a write could follow its successor.
-- After a barrier, a block with an unknown write returns only decided versions. A read quorum could miss that write.
-- A superseded export token is disconnected at its next write, or when the same token activates. Disconnecting it at
-  once would make two idle programs disconnect each other.
-- `NBD_OPT_INFO` activates nothing. An attachment activates again by itself, which relies on its lock.
-- A plain open without controllers activates at its first write if the cached record has no writer, and is otherwise
-  a reader. **No model has this rule.**
-- A single block for which every replica reports `no_space` counts as rejected. That is unchecked against the engine.
+In 0.3 a client read first and fenced at its first write. A read log, provisional reads, host caches, owner aliases and
+unfinished writers then reconstructed whether the earlier reads were valid. Each fix there caused new false `EPERM`s, and two
+virtual machines of one host could still overwrite each other.
+
+## Decision
+
+`SessionStateMachine` fences at the open and only then reads. It does no I/O, and `ExclusiveSession` sends its requests.
+A write ends as `WriteAcknowledged`, `WriteRejected` or `WriteOutcomeUnknown`.
+
+| Source lines (counted) | Deleted | Added |
+|---|---|---|
+| Client, NBD, library and commands | 2,191 | 1,504 |
+| Map, controller and messages | 1,168 | 1,249 |
+| Total | 3,359 | 2,753 |
+
+The estimate was 1,700 deleted and 600 added, so the code shrank by 606 lines instead of 1,100. Live migration, barriers, the
+leader's sweep and the migration of old records were not in that estimate.
+
+A writable open costs one commit of the map, and its first write one more. Later requests send the same messages as before (reasoned).
+
+| Question | Chosen | Rejected, and why (reasoned) |
+|---|---|---|
+| A replica refuses a write | Repeat the claim. A grant at the same generation refuses the session. | Failing at once: the cause can be a barrier. The price is that a fenced writer without controllers waits instead of getting `EPERM`. |
+| Who repeats a write under the new generation | The block's queue | Its caller: the write could then follow its successor. |
+| A block has an unknown write | Raise a barrier, and return only decided versions | Keeping the failed contents as the base of partial writes, as in 0.3: it took 110 lines and did not make reads stable. |
+| Another open supersedes an exported token | Disconnect at its next write, or when the same token activates | Disconnecting at once: two idle programs would disconnect each other forever. |
+| A plain open finds no controller | It only reads | Activating at its first write if the cached record has no writer: this was built and then deleted, because no model has the rule. |
+| A refused connection reads | Like a session, while its token is eligible | Like a reader: after `volume unfence` the token could write from blocks that an abandoned write has changed. |
+
+`NBD_OPT_INFO` activates nothing. An attachment activates again by itself, because its lock admits one process.
+
+## What the simulation checks
+
+The monitor follows caches instead of generations, so it shares no rule with the product. A cache may write only if it has seen no
+foreign change, and nobody has written since its first write. Two exemptions went:
+
+- An abandoned write could overwrite a later acknowledged write of an earlier open.
+- A block that was read before the first write could change by any write of the same host.
+
+One came: before its first write, the destination of a migration can see an unanswered write of its own guest appear.
+
+## What failed
+
+- **A former holder could not restore a lost block after any new generation,** because replicas refused its version as fenced.
+  In 0.3 that needed a takeover. Now every close raises the generation, and five scripted tests failed. A replica now accepts the
+  contents of the version that it already stores.
+- **An open without controllers reported "another writer"** (seed 535), because the response to its claim replaced its own error.
+  It now sends no claim.
+- **A connection that ends without a close leaves the volume unsettled.** Until the sweep ends, a session's reads need the whole
+  write set. In a scripted drain beside two disks with bad sectors, such reads timed out, where those of a settled volume succeed.
+  The gateway could report that it has no write in progress, and keep the volume settled. That is not built.
+- **Two errors of the checker:** [seed 74994](seed-74994-read-through-closed-handle.md), and seed 988, in which a connection stayed
+  refused after its host was unfenced.

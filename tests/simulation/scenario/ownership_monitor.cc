@@ -73,7 +73,10 @@ bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
     if (sessions.last_writer == connection.token.id ||
         std::ranges::count(connection.token.predecessors, sessions.last_writer) > 0) {
       // A claim of the cache shows that it was valid until then.
-      if (sessions.writer) return false;
+      if (sessions.writer &&
+          (sessions.last_writer == connection.token.id || index <= connection.first_state_index)) {
+        return false;
+      }
       continue;
     }
     if (sessions.writer || (volume.has_owner() && volume.owner != connection.host)) return true;
