@@ -1,6 +1,7 @@
 #include "controller/leadership.h"
 
 #include "base/log.h"
+#include "controller/fleet/capacity_forecast.h"
 #include "controller/fleet/disk_supervisor.h"
 #include "controller/fleet/risk_supervisor.h"
 #include "controller/map/leader_activity.h"
@@ -63,6 +64,7 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
     co_await sleep_for(kLeaderRenewalInterval);
     scheduler.summarize_moves(record);
+    sample_growth(controller.fleet, controller.get_map(), record.growth);
     record.is_isolated = controller.fleet.get_detector().is_isolated();
     if (is_leader(controller, record) && co_await write_leader_record(controller, record)) {
       renewal_time = get_now();
@@ -79,6 +81,7 @@ Task<void> compete_for_leadership(ControllerState& controller, VolumeService& vo
     co_await wait_for_vacancy(controller, record);
     if (const std::optional<LeaderRecord>& leader = controller.get_map().get_leader()) {
       record.blocked = leader->blocked;
+      record.growth = leader->growth;
       record.measured_bytes_per_second = leader->measured_bytes_per_second;
     }
     if (!co_await write_leader_record(controller, record)) {

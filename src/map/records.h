@@ -235,6 +235,15 @@ struct BlockedWork {
   std::vector<DiskId> unreachable_disks;
 };
 
+/// The change of the stored data, counting one copy. Each leader continues its predecessor's.
+struct DataGrowth {
+  std::optional<WallTime> sample_time;
+  uint64_t stored_bytes = 0;
+  /// Exponentially decaying sums of the changes, and of the times between their samples.
+  double weighted_bytes = 0;
+  double weighted_seconds = 0;
+};
+
 /// Rewritten by the elected controller several times a second.
 struct LeaderRecord {
   static constexpr size_t kPositionalFieldCount = 3;
@@ -248,6 +257,7 @@ struct LeaderRecord {
   double measured_bytes_per_second = 0;
   /// The storage servers have confirmed the map, and some controller has followed it ever since.
   bool has_confirmed_history = false;
+  DataGrowth growth;
 };
 
 /// Committed together with the cutovers that it counts.

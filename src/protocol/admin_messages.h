@@ -194,6 +194,29 @@ struct BatchStatus {
 /// The time that the client latencies of a ClusterStatus cover.
 inline constexpr Duration kLatencyWindow = 5s;
 
+/// All sizes count one copy of the data; see docs/capacity.md.
+struct CapacityStatus {
+  bool can_absorb_storm() const { return is_within(storm_limit_bytes); }
+  bool can_absorb_rack_loss() const { return is_within(rack_loss_limit_bytes); }
+  /// A limit of 0 means that fewer than three servers would remain.
+  bool is_within(uint64_t byte_count) const { return byte_count > 0 && stored_bytes <= byte_count; }
+
+  /// Includes the space that reserved volumes have not written.
+  uint64_t stored_bytes = 0;
+  uint64_t limit_bytes = 0;
+  /// The most data with which the `storm_disk_count` largest disks can drain.
+  uint64_t storm_limit_bytes = 0;
+  uint64_t storm_disk_count = 0;
+  /// The most data with which `largest_rack` can be repaired without the clients' space.
+  uint64_t rack_loss_limit_bytes = 0;
+  std::string largest_rack;
+  /// The mean over about `growth_window`; unset in the first minute.
+  std::optional<double> growth_bytes_per_day;
+  Duration growth_window{};
+  /// Unset unless that growth reaches `limit_bytes` within ten years.
+  std::optional<Duration> time_until_full;
+};
+
 struct ClusterStatus {
   static constexpr size_t kPositionalFieldCount = 16;
 
@@ -225,6 +248,7 @@ struct ClusterStatus {
   /// Among the requests of `read_p99` and `write_p99`.
   uint64_t failed_request_count = 0;
   uint64_t waiting_request_count = 0;
+  CapacityStatus capacity;
 };
 
 struct GetStatusRequest {

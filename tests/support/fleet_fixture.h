@@ -67,6 +67,10 @@ class FleetFixture : public testing::Test {
     store_.apply_change(encode_record(kSettingsKey, settings));
   }
 
+  void set_leader(const LeaderRecord& leader) {
+    store_.apply_change(encode_record(kLeaderKey, leader));
+  }
+
   void advance_time(Duration duration) { runtime_.run_for(duration); }
 
   void set_used_bytes(uint32_t number, uint64_t byte_count) {

@@ -67,6 +67,7 @@ bool FailureDomains::update_disk(const DiskRecord& record) {
   }
   Disk disk{.capacity_bytes = record.capacity_bytes,
             .is_lost = record.is_lost(),
+            .is_offline = record.presence == DiskPresence::offline,
             .drain_cause = record.drain_cause,
             .has_elevated_risk = assess_disk(record, {}).risk >= kElevatedRisk,
             .firmware_change_time = record.firmware_change_time};
@@ -83,6 +84,7 @@ bool FailureDomains::update_disk(const DiskRecord& record) {
 
 void FailureDomains::update_groups() {
   count_disks();
+  find_offline_racks();
   count_incidents();
   update_suspicion();
   update_avoidance();
@@ -108,6 +110,28 @@ void FailureDomains::count_disks() {
     }
   }
   expected_rack_count_ = racks.size();
+}
+
+void FailureDomains::find_offline_racks() {
+  struct Rack {
+    size_t online_count = 0;
+    size_t offline_count = 0;
+    std::set<uint32_t> offline_servers;
+  };
+  std::vector<Rack> racks(rack_indices_.size());
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    if (disks_[index].is_lost) continue;
+    Rack& rack = racks[locations_[index].rack];
+    ++(disks_[index].is_offline ? rack.offline_count : rack.online_count);
+    if (disks_[index].is_offline) rack.offline_servers.insert(locations_[index].server);
+  }
+  offline_racks_.clear();
+  for (uint32_t index = 0; index < racks.size(); ++index) {
+    const Rack& rack = racks[index];
+    if (rack.offline_servers.size() > 1 && rack.offline_count > rack.online_count) {
+      offline_racks_.insert(index);
+    }
+  }
 }
 
 void FailureDomains::count_incidents() {

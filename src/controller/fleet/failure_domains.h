@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "map/map_state.h"
 
@@ -56,6 +57,11 @@ class FailureDomains {
   const Batch& get_batch(DiskId disk) const { return batches_[get_location(disk).batch]; }
   /// The racks that an extent should span: those with an unflagged disk that is not lost, up to 3.
   uint32_t get_expected_rack_count() const { return expected_rack_count_; }
+  /// True if most disks in the rack of `disk` are offline, on several servers. Such an outage is
+  /// one of power or of a switch, and so probably ends with the disks intact.
+  bool is_rack_offline(DiskId disk) const {
+    return offline_racks_.contains(get_location(disk).rack);
+  }
 
   /// True if the batch is suspect, and the other disks are enough to take the moves.
   bool is_avoided(const Batch& batch) const { return batch.is_suspect && can_avoid_suspects_; }
@@ -72,6 +78,7 @@ class FailureDomains {
 
     uint64_t capacity_bytes = 0;
     bool is_lost = true;
+    bool is_offline = false;
     DrainCause drain_cause = DrainCause::none;
     bool has_elevated_risk = false;
     std::optional<WallTime> incident_time;
@@ -80,6 +87,7 @@ class FailureDomains {
 
   static size_t get_index(DiskId disk) { return std::to_underlying(disk) - 1; }
   void count_disks();
+  void find_offline_racks();
   void count_incidents();
   void update_suspicion();
   void update_avoidance();
@@ -93,6 +101,7 @@ class FailureDomains {
   std::map<std::string, uint32_t> batch_indices_;
   std::vector<Model> models_;
   std::vector<Batch> batches_;
+  std::set<uint32_t> offline_racks_;
   uint32_t expected_rack_count_ = 0;
   bool can_avoid_suspects_ = true;
   bool can_avoid_elevated_risk_ = true;

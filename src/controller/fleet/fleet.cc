@@ -66,7 +66,7 @@ void Fleet::update_record(const DiskRecord& record) {
   const auto get_condition = [](const DiskRecord& value) {
     return std::tie(value.presence, value.is_slow, value.drain_cause, value.shard_instance);
   };
-  if (get_condition(previous) != get_condition(record)) ++condition_changes_;
+  if (get_condition(previous) != get_condition(record)) record_condition_change(disk);
   if (is_absent(record) && !is_absent(previous)) disk.absence_start = get_now();
   if (is_absent(record) && previous.id == DiskId::none) {
     disk.history.set_absence_balance(record.absence_balance);
@@ -88,6 +88,11 @@ void Fleet::update_record(const DiskRecord& record) {
   disk.server_number = domains_.get_location(record.id).server;
   ledger_.add_disk(record.id);
   disk.risk = assess_disk(record, get_risk_context(disk));
+}
+
+void Fleet::record_condition_change(FleetDisk& disk) {
+  disk.condition_change_time = get_now();
+  ++condition_changes_;
 }
 
 Task<void> Fleet::assess_disks() {
@@ -131,7 +136,9 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
     FleetDisk& disk = get_disk(report.disk);
     if (disk.record.shard_instance != request.shard_instance) continue;
     disk.session = session;
-    if (report.statistics.is_stalled() != disk.report.statistics.is_stalled()) ++condition_changes_;
+    if (report.statistics.is_stalled() != disk.report.statistics.is_stalled()) {
+      record_condition_change(disk);
+    }
     std::optional<HealthSample> health;
     if (!report.health) health = std::move(disk.report.health);
     disk.report = report;

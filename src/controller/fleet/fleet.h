@@ -40,6 +40,8 @@ struct FleetDisk {
   DiskHistory history;
   /// When this controller saw the disk's present process register it.
   TimePoint registration_time;
+  /// The time of its last change that Fleet::get_condition_changes has counted.
+  TimePoint condition_change_time = TimePoint::min();
 
   /// Has no peer until the process that the record names has sent a heartbeat.
   std::shared_ptr<ShardSession> session = std::make_shared<ShardSession>();
@@ -125,6 +127,7 @@ class Fleet {
  private:
   void apply_changes(const MapState::Changes& changes);
   void update_record(const DiskRecord& record);
+  void record_condition_change(FleetDisk& disk);
   Task<void> assess_disks();
 
   MapCache& cache_;

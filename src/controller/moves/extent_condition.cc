@@ -93,14 +93,6 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
     if (is_flagged(disk) || is_absent(disk)) return is_flagged(disk) || is_suspect(fleet, disk);
     return disk.is_degraded(extent) && now >= disk.registration_time + kVerificationTime;
   };
-  if (has_disk(is_overdue)) return MoveKind::repair;
-  // Nothing can be copied yet. After a power loss, the first servers to return would otherwise
-  // become the targets of every extent.
-  const auto is_online = [](const FleetDisk& disk) { return disk.record.is_online(); };
-  if (count_disks(fleet, entry.current, is_online) < kMajority) return std::nullopt;
-  // Writes need two of `current`, so they wait for this cutover.
-  if (count_disks(fleet, entry.current, is_absent) >= kMajority) return MoveKind::repair;
-  const bool has_only_suspects = !has_safe_copy(fleet, entry) && has_disk(std::not_fn(is_absent));
   // A substitute holds the third copy of the writes that the absent member has missed.
   const auto has_substitute = [&](auto predicate) {
     return std::ranges::any_of(entry.get_members(), [&](DiskId disk) {
@@ -108,6 +100,23 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
              std::invoke(predicate, fleet.get_disk(disk).record);
     });
   };
+  if (has_disk(is_overdue)) {
+    const auto is_in_offline_rack = [&](const FleetDisk& disk) {
+      return disk.record.presence == DiskPresence::offline &&
+             fleet.get_domains().is_rack_offline(disk.record.id);
+    };
+    const bool can_await_rack =
+        has_disk(is_in_offline_rack) && count_disks(fleet, entry.current, is_absent) == 1 &&
+        has_safe_copy(fleet, entry) && !has_substitute(&DiskRecord::is_lost);
+    return can_await_rack ? MoveKind::early_repair : MoveKind::repair;
+  }
+  // Nothing can be copied yet. After a power loss, the first servers to return would otherwise
+  // become the targets of every extent.
+  const auto is_online = [](const FleetDisk& disk) { return disk.record.is_online(); };
+  if (count_disks(fleet, entry.current, is_online) < kMajority) return std::nullopt;
+  // Writes need two of `current`, so they wait for this cutover.
+  if (count_disks(fleet, entry.current, is_absent) >= kMajority) return MoveKind::repair;
+  const bool has_only_suspects = !has_safe_copy(fleet, entry) && has_disk(std::not_fn(is_absent));
   if (has_substitute(&DiskRecord::is_lost)) return MoveKind::repair;
   // While a member is absent, no floor rises, and trims cannot skip unsettled holes.
   const bool is_index_filling = std::ranges::any_of(entry.get_members(), [&](DiskId id) {

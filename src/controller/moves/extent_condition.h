@@ -9,7 +9,8 @@ enum class MoveKind : uint8_t {
   repair,
   /// An open transition that nothing else calls for.
   completion,
-  /// A repair within the grace period. The absent disk may return, so it uses no reserved space.
+  /// A repair within the grace period, or of a copy in an offline rack. The absent disk may return,
+  /// so it uses no reserved space.
   early_repair,
   drain,
   rack_restoration,

@@ -37,10 +37,11 @@ Task<void> MoveScheduler::run() {
   TaskScope tasks;
   tasks.spawn(rebalancer_.run());
   tasks.spawn(find_misplaced_extents());
-  // What can change the urgency of any extent, as of the last rebuild.
+  // What can change the urgency of any extent.
   std::optional<std::tuple<uint64_t, bool, bool>> seen_policy;
   uint64_t seen_condition_changes = 0;
   bool have_disks_changed = false;
+  bool are_queues_outdated = false;
   TimePoint rebuild_time;
   while (true) {
     co_await progressed_.wait_for(kPollInterval);
@@ -50,23 +51,32 @@ Task<void> MoveScheduler::run() {
     if (seen_condition_changes != fleet.get_condition_changes()) {
       seen_condition_changes = fleet.get_condition_changes();
       have_disks_changed = true;
-      rebalancer_.interrupt_moves();
-      if (!queue_changed_disks()) seen_policy.reset();
+      rebalancer_.cancel_outdated_moves();
+      are_queues_outdated |= !queue_changed_disks();
     }
     const Settings settings = controller_.get_map().get_settings();
     const std::tuple policy(fleet.get_domains().get_change_count(), settings.is_evacuation_paused,
                             settings.is_rebalancing_enabled);
-    const bool are_queues_outdated = policy != seen_policy;
-    if (are_queues_outdated) rebalancer_.interrupt_moves();
+    if (std::exchange(seen_policy, policy) != policy) {
+      are_queues_outdated = true;
+      rebalancer_.interrupt_moves();
+    }
     const Duration pause = kRebuildIntervalPerCandidate * candidate_count_;
     if (get_now() >= rebuild_time + (are_queues_outdated ? pause / 4 : kRebuildInterval + pause)) {
-      seen_policy = policy;
-      co_await rebuild_queues(std::exchange(have_disks_changed, false) || are_queues_outdated);
+      co_await rebuild_queues(have_disks_changed || are_queues_outdated);
+      have_disks_changed = are_queues_outdated = false;
       rebuild_time = get_now();
     }
     if (!co_await is_thread_saturated()) start_moves();
-    rebalancer_.set_idle(moves_.empty() && std::ranges::all_of(queues_, std::ranges::empty));
+    rebalancer_.set_scheduler_load(are_queues_outdated ? SchedulerLoad::queueing : get_load());
   }
+}
+
+SchedulerLoad MoveScheduler::get_load() const {
+  if (!std::ranges::all_of(queues_, std::ranges::empty) || std::ranges::max(planning_counts_) > 0) {
+    return SchedulerLoad::queueing;
+  }
+  return moves_.empty() ? SchedulerLoad::idle : SchedulerLoad::copying;
 }
 
 Task<bool> MoveScheduler::is_thread_saturated() const {
@@ -191,7 +201,7 @@ void MoveScheduler::renew_budgets() {
   const uint64_t moves_per_disk = get_moves_per_disk(*controller_.get_map().get_cluster());
   move_limit_ = std::min(std::max(target_count, kReplicaCount) * moves_per_disk, kMaximumMoves);
   budget_renewal_time_ = get_now() + kRetryDelayPerDeferral * deferrals_.size();
-  rebalancer_.set_idle(false);
+  rebalancer_.set_scheduler_load(SchedulerLoad::queueing);
 }
 
 /// In a large storm, rebuilds are seconds apart, which is too long for a copy that has just become

@@ -52,6 +52,7 @@ class MoveScheduler {
 
   using Queues = std::array<std::deque<ExtentId>, Urgency::kRankCount>;
 
+  SchedulerLoad get_load() const;
   std::optional<Urgency> classify(ExtentId extent) const;
   Task<void> find_misplaced_extents();
   Task<std::vector<ExtentId>> collect_candidates();

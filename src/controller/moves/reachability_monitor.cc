@@ -31,8 +31,9 @@ bool is_leaving_unreachable_rack(const ControllerState& controller, const Extent
     return controller.get_map().find_disk(id) != nullptr && fleet.is_writable(fleet.get_disk(id)) &&
            has_free_space(fleet, id, kBlockSize, SpaceClass::planned_move);
   };
-  const Placement placement(fleet, controller.get_map());
-  return placement.count_violations(*entry.next)[Constraint::shared_rack] > 0 &&
+  const Violations violations =
+      Placement(fleet, controller.get_map()).count_violations(*entry.next);
+  return violations[Constraint::shared_rack] > 0 && violations[Constraint::unreachable_disk] == 0 &&
          std::ranges::all_of(*entry.next, is_usable) &&
          std::ranges::all_of(entry.evicted, is_usable) &&
          fleet.get_domains().get_expected_rack_count() == kReplicaCount;

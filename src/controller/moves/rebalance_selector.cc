@@ -21,32 +21,57 @@ constexpr size_t kScannedExtents = 32768;
 
 }  // namespace
 
-std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_moves(size_t running_count) {
+bool is_overfull(const Fleet& fleet, DiskId disk, uint64_t departing_bytes) {
+  return fleet.get_ledger().get_committed_bytes(disk) >
+         fleet.get_disk(disk).report.usage.get_limit(SpaceClass::planned_move) + departing_bytes;
+}
+
+size_t RebalanceSelector::count_startable_moves(size_t running_count) const {
   const size_t limit = std::min(
       fleet_.get_disks().size() * get_moves_per_disk(*state_.get_cluster()), kMaximumRunningMoves);
-  const size_t maximum_count = std::min(limit - std::min(running_count, limit), kMaximumProposals);
-  // Restoring a limit could undo a move that has made room.
-  if (has_blocked_moves()) return select_fill_moves(maximum_count);
-  std::vector<Proposal> proposals = select_limit_moves(maximum_count);
-  return proposals.empty() ? select_fill_moves(maximum_count) : proposals;
+  return std::min(limit - std::min(running_count, limit), kMaximumProposals);
+}
+
+std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_moves(size_t running_count) {
+  const size_t maximum_count = count_startable_moves(running_count);
+  // Restoring a limit could undo a move that has freed space for a blocked one.
+  if (!has_blocked_moves()) {
+    if (auto proposals = select_limit_moves(maximum_count); !proposals.empty()) return proposals;
+  }
+  const std::vector<Level> levels = list_uneven_levels();
+  return select_fill_moves(levels, levels, maximum_count, Purpose::leveling);
+}
+
+std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_room_moves(
+    size_t running_count) {
+  std::vector<Level> targets = list_levels(Purpose::making_room);
+  const auto sources = std::ranges::partition(
+      targets, [&](const Level& level) { return !is_overfull(fleet_, level.disk); });
+  if (sources.empty()) return {};
+  const std::span other_levels(targets.begin(), sources.begin());
+  std::ranges::sort(sources);
+  std::ranges::sort(other_levels);
+  return select_fill_moves(other_levels, sources, count_startable_moves(running_count),
+                           Purpose::making_room);
 }
 
 bool RebalanceSelector::has_blocked_moves() const {
   return state_.get_leader() && state_.get_leader()->blocked.byte_count > 0;
 }
 
-bool RebalanceSelector::is_healthy(DiskId disk) const {
+bool RebalanceSelector::is_healthy(DiskId disk, Purpose purpose) const {
   const FleetDisk& candidate = fleet_.get_disk(disk);
-  return fleet_.is_writable(candidate) && !candidate.record.is_flagged() &&
-         candidate.report.degraded_extent_count == 0 &&
+  const bool is_settled = get_now() >= candidate.condition_change_time + kSettlingTime;
+  return (is_settled || purpose == Purpose::making_room) && fleet_.is_writable(candidate) &&
+         !candidate.record.is_flagged() && candidate.report.degraded_extent_count == 0 &&
          !Placement(fleet_, state_).is_unreachable(disk);
 }
 
-const ExtentEntry* RebalanceSelector::find_settled_entry(ExtentId extent) const {
+const ExtentEntry* RebalanceSelector::find_settled_entry(ExtentId extent, Purpose purpose) const {
   const ExtentEntry* entry = state_.find_entry(extent);
   const bool is_settled =
       entry != nullptr && !entry->is_moving() &&
-      std::ranges::all_of(entry->current, [&](DiskId disk) { return is_healthy(disk); });
+      std::ranges::all_of(entry->current, [&](DiskId disk) { return is_healthy(disk, purpose); });
   return is_settled ? entry : nullptr;
 }
 
@@ -69,7 +94,7 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_limit_moves(
       continue;
     }
     ++scan_position_.index;
-    const ExtentEntry* entry = find_settled_entry(extent);
+    const ExtentEntry* entry = find_settled_entry(extent, Purpose::leveling);
     if (entry == nullptr || placement.count_violations(entry->current) == Violations()) continue;
     ++attempt_count;
     if (placement.separate_batches(*entry, state_.get_cluster()->get_extent_size()) !=
@@ -97,18 +122,26 @@ std::vector<ExtentId> RebalanceSelector::sample_extents(DiskId disk) const {
   return {first, std::next(first, static_cast<ptrdiff_t>(count))};
 }
 
+/// Returns the healthy disks.
+std::vector<RebalanceSelector::Level> RebalanceSelector::list_levels(Purpose purpose) const {
+  std::vector<Level> levels;
+  for (const FleetDisk& disk : fleet_.get_disks()) {
+    const DiskId id = disk.record.id;
+    if (is_healthy(id, purpose)) levels.emplace_back(get_fill_level(fleet_, id), id);
+  }
+  return levels;
+}
+
 /// Returns the healthy disks, the emptiest first; none if they are level.
 std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels() {
-  std::vector<Level> levels;
-  bool is_disk_absent = false;
-  for (const FleetDisk& disk : fleet_.get_disks()) {
-    if (is_healthy(disk.record.id)) {
-      levels.emplace_back(get_fill_level(fleet_, disk.record.id), disk.record.id);
-      is_leveling_ |= disk.report.usage.get_overcommitted_bytes() > 0;
-    } else {
-      is_disk_absent |= !disk.record.is_lost() && !disk.record.is_flagged();
-    }
-  }
+  std::vector<Level> levels = list_levels(Purpose::leveling);
+  const bool is_disk_absent = std::cmp_less(
+      levels.size(), std::ranges::count_if(fleet_.get_disks(), [](const FleetDisk& disk) {
+        return !disk.record.is_lost() && !disk.record.is_flagged();
+      }));
+  is_leveling_ |= std::ranges::any_of(levels, [&](const Level& level) {
+    return fleet_.get_disk(level.disk).report.usage.get_overcommitted_bytes() > 0;
+  });
   if (levels.size() <= kReplicaCount) return {};
   // Any difference may be what keeps a blocked extent from its only possible targets.
   is_leveling_ |= has_blocked_moves();
@@ -123,10 +156,13 @@ std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels() {
   return levels;
 }
 
-/// Any sufficiently fuller disk is a source, because racks can confine a target to few sources.
+/// Both lists are in ascending order. Any sufficiently fuller disk is a source, because racks can
+/// confine a target to few sources.
 std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
-    size_t maximum_count) {
-  const std::vector<Level> levels = list_uneven_levels();
+    std::span<const Level> targets, std::span<const Level> all_sources, size_t maximum_count,
+    Purpose purpose) {
+  const bool makes_room = purpose == Purpose::making_room;
+  const bool is_space_needed = makes_room || has_blocked_moves();
   const FailureDomains& domains = fleet_.get_domains();
   const Placement placement(fleet_, state_);
   const uint64_t moves_per_disk = get_moves_per_disk(*state_.get_cluster());
@@ -136,15 +172,15 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
   size_t attempt_count = 0;
   // The emptiest disk that can be filled. Its sources are no targets, or data would move twice.
   const Level* first_target = nullptr;
-  for (const Level& target : levels) {
+  for (const Level& target : targets) {
     if (first_target != nullptr && target.fill > first_target->fill + kStopFillGap) break;
-    if (!has_blocked_moves() && (domains.is_avoided(domains.get_batch(target.disk)) ||
-                                 domains.has_avoidable_risk(target.disk))) {
+    if (!is_space_needed && (domains.is_avoided(domains.get_batch(target.disk)) ||
+                             domains.has_avoidable_risk(target.disk))) {
       continue;
     }
     const std::span sources(
-        std::ranges::upper_bound(levels, target.fill + kStopFillGap, {}, &Level::fill),
-        levels.end());
+        std::ranges::upper_bound(all_sources, target.fill + kStopFillGap, {}, &Level::fill),
+        all_sources.end());
     size_t copy_count = fleet_.get_ledger().get_copy_count(target.disk);
     const size_t attempt_limit =
         std::min(attempt_count + moves_per_disk * kAttemptsPerMove, kMaximumAttempts);
@@ -161,10 +197,10 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
       if (is_new) sample->second = sample_extents(source.disk);
       if (sample->second.empty()) continue;
       const ExtentId extent = sample->second[get_random().draw_below(sample->second.size())];
-      const ExtentEntry* entry = find_settled_entry(extent);
-      // Batches must not keep a disk too full for a blocked move. The first attempts respect them.
+      const ExtentEntry* entry = find_settled_entry(extent, purpose);
+      // Batches must not keep a disk too full for writes or moves. The first attempts respect them.
       const bool do_batches_yield =
-          has_blocked_moves() &&
+          is_space_needed &&
           2 * (attempt_limit - attempt_count) < moves_per_disk * kAttemptsPerMove &&
           get_free_bytes(fleet_, source.disk, SpaceClass::planned_move) <
               state_.get_cluster()->get_extent_size();
@@ -173,7 +209,7 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
       if (entry != nullptr &&
           placement.can_replace(entry->current, source.disk, target.disk, last_constraint) &&
           selected.insert(extent).second) {
-        proposals.push_back({extent, source.disk, target.disk});
+        proposals.push_back({extent, source.disk, target.disk, makes_room});
         ++copy_count;
       }
     }

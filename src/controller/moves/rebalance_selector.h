@@ -4,23 +4,36 @@
 
 namespace evac {
 
+/// True if the disk, without `departing_bytes`, is above the limit of planned moves, and so near
+/// that of clients.
+bool is_overfull(const Fleet& fleet, DiskId disk, uint64_t departing_bytes = 0);
+
 /// Proposes moves that no failure or flag calls for. The work of one call is bounded by the number
 /// of disks and a constant, whatever the size of the map.
 class RebalanceSelector {
  public:
+  /// For this long after a change of its condition, a disk takes part only in making room.
+  static constexpr Duration kSettlingTime = 15s;
+
   struct Proposal {
     ExtentId extent;
     /// Both are DiskId::none if the move restores a copy limit; placement then chooses them.
     DiskId source = DiskId::none;
     DiskId target = DiskId::none;
+    /// The source is overfull.
+    bool makes_room = false;
   };
 
   RebalanceSelector(const Fleet& fleet, const MapState& state) : fleet_(fleet), state_(state) {}
 
   /// Returns moves of distinct extents, to run beside `running_count` earlier ones.
   std::vector<Proposal> select_moves(size_t running_count = 0);
+  /// Likewise, but only moves from overfull disks.
+  std::vector<Proposal> select_room_moves(size_t running_count = 0);
 
  private:
+  enum class Purpose : uint8_t { leveling, making_room };
+
   struct Level {
     double fill = 0;
     DiskId disk = DiskId::none;
@@ -29,13 +42,17 @@ class RebalanceSelector {
 
   /// True if some move lacks space.
   bool has_blocked_moves() const;
-  bool is_healthy(DiskId disk) const;
-  const ExtentEntry* find_settled_entry(ExtentId extent) const;
+  size_t count_startable_moves(size_t running_count) const;
+  bool is_healthy(DiskId disk, Purpose purpose) const;
+  const ExtentEntry* find_settled_entry(ExtentId extent, Purpose purpose) const;
   double get_gap(double fill_gap, double extent_count, const Level& first,
                  const Level& second) const;
   std::vector<Proposal> select_limit_moves(size_t maximum_count);
+  std::vector<Level> list_levels(Purpose purpose) const;
   std::vector<Level> list_uneven_levels();
-  std::vector<Proposal> select_fill_moves(size_t maximum_count);
+  std::vector<Proposal> select_fill_moves(std::span<const Level> targets,
+                                          std::span<const Level> all_sources, size_t maximum_count,
+                                          Purpose purpose);
   std::vector<ExtentId> sample_extents(DiskId disk) const;
 
   const Fleet& fleet_;

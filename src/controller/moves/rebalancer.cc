@@ -7,58 +7,100 @@ namespace {
 
 /// Long enough for the heartbeats to report the space that a move has freed.
 constexpr Duration kRoundInterval = 500ms;
+/// The pause after moves that were to make room have all failed.
+constexpr Duration kRoomRetryDelay = 2s;
 
 }  // namespace
 
 Task<void> Rebalancer::run() {
   for (bool has_proposed = false;;) {
     co_await sleep_for(kRoundInterval);
-    while (!is_idle_) co_await became_idle_.wait();
+    while (scheduler_load_ == SchedulerLoad::queueing) co_await load_decreased_.wait();
+    std::erase_if(moves_, [](const auto& element) {
+      return element.second.state == RunningMove::State::ended;
+    });
     // Proposals that all fail cost requests, and would fail again.
-    if (moving_extents_.empty() && std::exchange(has_proposed, false) &&
+    if (moves_.empty() && std::exchange(has_proposed, false) &&
         std::exchange(completed_count_, 0) == 0) {
-      start_time_ = get_now() + kSettlingTime;
+      start_time_ = get_now() + RebalanceSelector::kSettlingTime;
+      room_start_time_ = get_now() + kRoomRetryDelay;
     }
-    const Settings& settings = controller_.get_map().get_settings();
-    if (get_now() < start_time_ || settings.is_evacuation_paused ||
-        !settings.is_rebalancing_enabled || !controller_.check_reconciled()) {
-      continue;
-    }
-    for (const RebalanceSelector::Proposal& proposal :
-         selector_.select_moves(moving_extents_.size())) {
-      if (moving_extents_.insert(proposal.extent).second) moves_.spawn(run_move(proposal));
+    for (const Proposal& proposal : select_moves()) {
+      const auto [running, is_new] = moves_.try_emplace(proposal.extent, proposal);
+      if (is_new) running->second.task.spawn(run_move(running->second));
       has_proposed = true;
     }
   }
 }
 
-void Rebalancer::set_idle(bool is_idle) {
-  is_idle_ = is_idle;
-  if (is_idle) became_idle_.notify_all();
+std::vector<Rebalancer::Proposal> Rebalancer::select_moves() {
+  const Settings& settings = controller_.get_map().get_settings();
+  if (!settings.is_rebalancing_enabled || !controller_.check_reconciled()) return {};
+  const size_t running_count = std::ranges::count_if(moves_, [](const auto& element) {
+    return element.second.state == RunningMove::State::moving;
+  });
+  std::vector<Proposal> proposals;
+  if (get_now() >= room_start_time_) proposals = selector_.select_room_moves(running_count);
+  if (get_now() >= start_time_ && !settings.is_evacuation_paused &&
+      scheduler_load_ == SchedulerLoad::idle) {
+    std::ranges::move(selector_.select_moves(running_count + proposals.size()),
+                      std::back_inserter(proposals));
+  }
+  return proposals;
+}
+
+void Rebalancer::set_scheduler_load(SchedulerLoad load) {
+  if (std::exchange(scheduler_load_, load) < load) load_decreased_.notify_all();
+}
+
+bool Rebalancer::is_moving(ExtentId extent) const {
+  const auto running = moves_.find(extent);
+  return running != moves_.end() && running->second.state == RunningMove::State::moving;
+}
+
+void Rebalancer::cancel_outdated_moves() {
+  std::erase_if(moves_, [&](const auto& element) {
+    const auto& [extent, running] = element;
+    const ExtentEntry* entry = controller_.get_map().find_entry(extent);
+    if (entry == nullptr) return true;
+    DiskList disks = entry->get_members();
+    if (running.proposal.target != DiskId::none) disks.push_back(running.proposal.target);
+    return std::ranges::any_of(disks, [&](DiskId disk) {
+      return controller_.fleet.get_disk(disk).condition_change_time >= running.start_time;
+    });
+  });
 }
 
 void Rebalancer::interrupt_moves() {
-  moves_.cancel_all();
-  moving_extents_.clear();
-  departing_bytes_.clear();
-  start_time_ = get_now() + kSettlingTime;
+  moves_.clear();
+  start_time_ = get_now() + RebalanceSelector::kSettlingTime;
 }
 
-Task<void> Rebalancer::run_move(RebalanceSelector::Proposal proposal) {
-  if (const Result<void> result = co_await move_extent(proposal)) {
+Task<void> Rebalancer::run_move(RunningMove& running) {
+  const Proposal& proposal = running.proposal;
+  uint64_t departing_bytes = 0;
+  const ScopeExit end_departure([&] { departing_bytes_[proposal.source] -= departing_bytes; });
+  if (const Result<void> result = co_await move_extent(proposal, departing_bytes)) {
     ++completed_count_;
   } else {
     reachability_.report_failure(proposal.extent, result.error(), 1);
   }
-  moving_extents_.erase(proposal.extent);
+  running.state = RunningMove::State::awaiting_report;
+  if (departing_bytes > 0) co_await sleep_for(kRoundInterval);
+  running.state = RunningMove::State::ended;
 }
 
-Task<Result<void>> Rebalancer::move_extent(const RebalanceSelector::Proposal& proposal) {
+/// Sets `departing_bytes` to what it has added to `departing_bytes_`.
+Task<Result<void>> Rebalancer::move_extent(const Proposal& proposal, uint64_t& departing_bytes) {
   const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(proposal.extent));
   const uint64_t size_bytes =
       EVAC_CO_TRY(co_await controller_.replicas.query_extent_size(proposal.extent, observed));
-  while (!is_idle_) co_await became_idle_.wait();
-  ExtentMove move(controller_, proposal.extent, Urgency{}, size_bytes);
+  while (scheduler_load_ < (proposal.makes_room ? SchedulerLoad::copying : SchedulerLoad::idle)) {
+    co_await load_decreased_.wait();
+  }
+  const Urgency urgency{.priority =
+                            proposal.makes_room ? IoPriority::evacuation : IoPriority::rebalance};
+  ExtentMove move(controller_, proposal.extent, urgency, size_bytes);
   if (proposal.source == DiskId::none) {
     EVAC_CO_TRY(co_await move.plan());
     co_return co_await move.execute();
@@ -67,27 +109,22 @@ Task<Result<void>> Rebalancer::move_extent(const RebalanceSelector::Proposal& pr
     co_return make_error(ErrorCode::conflict, "moving size_bytes={} levels nothing", size_bytes);
   }
   EVAC_CO_TRY(co_await move.plan_replacement(proposal.source, proposal.target));
+  departing_bytes = size_bytes;
   departing_bytes_[proposal.source] += size_bytes;
-  const Result<void> result = co_await move.execute();
-  moves_.spawn(end_departure(proposal.source, size_bytes));
-  co_return result;
-}
-
-Task<void> Rebalancer::end_departure(DiskId disk, uint64_t size_bytes) {
-  co_await sleep_for(kRoundInterval);
-  departing_bytes_[disk] -= size_bytes;
+  co_return co_await move.execute();
 }
 
 /// A move for the sake of fill levels must leave its source at least as full as its target, so that
 /// moving the extent back is never an improvement.
-bool Rebalancer::improves_balance(const RebalanceSelector::Proposal& proposal,
-                                  uint64_t size_bytes) {
+bool Rebalancer::improves_balance(const Proposal& proposal, uint64_t size_bytes) {
   const Fleet& fleet = controller_.fleet;
   const auto get_share = [&](DiskId disk, uint64_t byte_count) {
     return static_cast<double>(byte_count) /
            static_cast<double>(fleet.get_disk(disk).record.capacity_bytes);
   };
-  const auto [extent, source, target] = proposal;
+  const DiskId source = proposal.source;
+  const DiskId target = proposal.target;
+  if (proposal.makes_room && !is_overfull(fleet, source, departing_bytes_[source])) return false;
   return size_bytes > 0 &&
          get_fill_level(fleet, source) - get_share(source, departing_bytes_[source] + size_bytes) >=
              get_fill_level(fleet, target) + get_share(target, size_bytes);

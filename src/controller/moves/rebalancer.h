@@ -5,7 +5,15 @@
 
 namespace evac {
 
-/// Run by the leader while nothing else can move: restores the copy limits of batches, and evens
+/// What the MoveScheduler is doing, from the busiest state to the least busy.
+enum class SchedulerLoad : uint8_t {
+  /// Some extent has not been offered space yet. Blocked extents do not count.
+  queueing,
+  copying,
+  idle,
+};
+
+/// Run by the leader: makes room on overfull disks, restores the copy limits of batches, and evens
 /// out the disks' fill levels.
 ///
 /// The map does not show why a transition was started. One that is interrupted therefore looks like
@@ -18,32 +26,44 @@ class Rebalancer {
         selector_(controller.fleet, controller.get_map()) {}
 
   Task<void> run();
-  /// Moves choose their targets only while the scheduler has no move running or queued. Blocked
-  /// extents do not stop them, because they can free the space that those need.
-  void set_idle(bool is_idle);
-  /// Abandons the running moves, and starts none for kSettlingTime.
+  /// A move that makes room chooses its target unless the scheduler is queueing, and any other move
+  /// only while it is idle.
+  void set_scheduler_load(SchedulerLoad load);
+  /// Abandons the moves with a disk whose condition has changed since their start.
+  void cancel_outdated_moves();
+  /// Abandons all moves. For kSettlingTime, only moves that make room start.
   void interrupt_moves();
-  bool is_moving(ExtentId extent) const { return moving_extents_.contains(extent); }
+  bool is_moving(ExtentId extent) const;
 
  private:
-  static constexpr Duration kSettlingTime = 15s;
+  using Proposal = RebalanceSelector::Proposal;
 
-  Task<void> run_move(RebalanceSelector::Proposal proposal);
-  Task<Result<void>> move_extent(const RebalanceSelector::Proposal& proposal);
-  Task<void> end_departure(DiskId disk, uint64_t size_bytes);
-  bool improves_balance(const RebalanceSelector::Proposal& proposal, uint64_t size_bytes);
+  struct RunningMove {
+    enum class State : uint8_t { moving, awaiting_report, ended };
+
+    Proposal proposal;
+    TimePoint start_time = get_now();
+    State state = State::moving;
+    TaskScope task;
+  };
+
+  std::vector<Proposal> select_moves();
+  Task<void> run_move(RunningMove& running);
+  Task<Result<void>> move_extent(const Proposal& proposal, uint64_t& departing_bytes);
+  bool improves_balance(const Proposal& proposal, uint64_t size_bytes);
 
   ControllerState& controller_;
   ReachabilityMonitor& reachability_;
   RebalanceSelector selector_;
-  TimePoint start_time_ = get_now() + kSettlingTime;
-  bool is_idle_ = false;
-  Signal became_idle_;
-  ExtentSet moving_extents_;
+  TimePoint start_time_ = get_now() + RebalanceSelector::kSettlingTime;
+  /// Like `start_time_`, for the moves that make room.
+  TimePoint room_start_time_;
+  SchedulerLoad scheduler_load_ = SchedulerLoad::queueing;
+  Signal load_decreased_;
   /// The data that moves are taking off each disk, until its reports show that.
   std::map<DiskId, uint64_t> departing_bytes_;
   size_t completed_count_ = 0;
-  TaskScope moves_;
+  std::map<ExtentId, RunningMove> moves_;
 };
 
 }  // namespace evac

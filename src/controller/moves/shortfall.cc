@@ -1,33 +1,64 @@
 #include "controller/moves/shortfall.h"
 
+#include <ranges>
+#include <set>
+
+#include "protocol/discovery_messages.h"
+
 namespace evac {
 namespace {
 
-/// Returns the disk capacity that planned moves need for `byte_count` of data.
-uint64_t compute_required_capacity(const Fleet& fleet, uint64_t byte_count) {
+/// Planned moves can fill this much of a disk of any size.
+constexpr uint64_t kLowestPlannedPercent = 81;
+
+/// Rounds up to three digits that are a whole number of bytes, such as 1.25, 12.5 or 125 GiB.
+uint64_t round_up_disk_size(uint64_t size_bytes) {
+  size_bytes = std::max(size_bytes, kMinimumDiskSize);
+  uint64_t unit_bytes = kMiB;
+  while (size_bytes / unit_bytes >= kKiB) unit_bytes *= kKiB;
+  const uint64_t unit_count = size_bytes / unit_bytes;
+  const uint64_t step_bytes = unit_bytes / (unit_count < 10 ? 4 : unit_count < 100 ? 2 : 1);
+  return divide_rounding_up(size_bytes, step_bytes) * step_bytes;
+}
+
+size_t count_racks(const Fleet& fleet) {
+  std::set<uint32_t> racks;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    const StoreUsage& usage = disk.report.usage;
-    const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::planned_move)];
-    if (limit_bytes == 0) continue;
-    const auto capacity_bytes = static_cast<uint64_t>(static_cast<unsigned __int128>(byte_count) *
-                                                      usage.capacity_bytes / limit_bytes);
-    // Sizes are printed with three digits, and a disk of the printed size must suffice.
-    return capacity_bytes + capacity_bytes / 100;
+    if (disk.record.presence == DiskPresence::removed) continue;
+    racks.insert(fleet.get_domains().get_location(disk.record.id).rack);
   }
-  return byte_count;
+  return racks.size();
 }
 
 }  // namespace
 
+void Shortfall::add_copy(DiskId disk, uint64_t size_bytes) {
+  disk_bytes_[disk] += size_bytes;
+  largest_copy_bytes_ = std::max(largest_copy_bytes_, size_bytes);
+}
+
+/// A copy can go to its own rack, and to any other but the two of its peers. With three racks, each
+/// thus needs room for its own copies. With more, any copy can take the room of another, so the
+/// racks that remain for one copy must have room for all.
 std::vector<RackShortfall> Shortfall::list_racks() const {
   std::map<std::string, uint64_t> rack_bytes;
+  uint64_t total_bytes = 0;
   for (const auto& [disk, byte_count] : disk_bytes_) {
     rack_bytes[fleet_.get_disk(disk).record.rack] += byte_count;
+    total_bytes += byte_count;
+  }
+  if (rack_bytes.size() > 1 && count_racks(fleet_) > kReplicaCount) {
+    const size_t usable_count = std::max(rack_bytes.size(), kReplicaCount) - (kReplicaCount - 1);
+    // Each of several racks can be left with less room than one copy needs.
+    const uint64_t share_bytes =
+        total_bytes / usable_count + (usable_count > 1 ? largest_copy_bytes_ : 0);
+    std::ranges::fill(rack_bytes | std::views::values, share_bytes);
   }
   std::vector<RackShortfall> shortfalls;
   shortfalls.reserve(rack_bytes.size());
   for (const auto& [rack, byte_count] : rack_bytes) {
-    shortfalls.push_back({rack, compute_required_capacity(fleet_, byte_count)});
+    shortfalls.push_back(
+        {rack, round_up_disk_size(divide_rounding_up(byte_count * 100, kLowestPlannedPercent))});
   }
   std::ranges::sort(shortfalls, [](const RackShortfall& left, const RackShortfall& right) {
     return std::tie(right.byte_count, left.rack) < std::tie(left.byte_count, right.rack);

@@ -4,20 +4,20 @@
 
 namespace evac {
 
-/// Sums the disk capacity whose addition would unblock moves. It attributes each copy to the rack
-/// that holds it now, where a new disk is always a legal target.
+/// Computes the disk capacity whose addition unblocks moves, in whatever order they take it.
 class Shortfall {
  public:
   explicit Shortfall(const Fleet& fleet) : fleet_(fleet) {}
 
   /// Counts a copy of `size_bytes` that has to leave `disk`.
-  void add_copy(DiskId disk, uint64_t size_bytes) { disk_bytes_[disk] += size_bytes; }
-  /// Largest first.
+  void add_copy(DiskId disk, uint64_t size_bytes);
+  /// Largest first. Each size is valid for `evac disk add`, also as format_size prints it.
   std::vector<RackShortfall> list_racks() const;
 
  private:
   const Fleet& fleet_;
   boost::unordered_flat_map<DiskId, uint64_t> disk_bytes_;
+  uint64_t largest_copy_bytes_ = 0;
 };
 
 uint64_t sum_shortfalls(std::span<const RackShortfall> shortfalls);

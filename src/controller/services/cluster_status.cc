@@ -4,6 +4,7 @@
 
 #include <bitset>
 
+#include "controller/fleet/capacity_forecast.h"
 #include "controller/moves/extent_condition.h"
 #include "controller/moves/placement.h"
 #include "controller/services/awaited_disks.h"
@@ -137,6 +138,7 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
     status.rack_shortfalls = leader->blocked.rack_shortfalls;
   }
   controller.latency.summarize_latencies(status);
+  status.capacity = compute_capacity_status(controller.fleet, state);
   status.batches = summarize_batches(controller.fleet, state);
   add_health_checks(status, run_health_checks(controller, status));
   co_return status;

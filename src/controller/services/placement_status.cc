@@ -10,6 +10,10 @@ namespace {
 
 using Checks = std::vector<HealthCheck>;
 
+constexpr Duration kFillingWarningTime = 30 * 24h;
+/// A shorter observation would mistake one import for the cluster's growth.
+constexpr Duration kFillingObservationTime = 1h;
+
 std::string list_disks(const Fleet& fleet, auto predicate) {
   std::vector<std::string> names;
   for (const FleetDisk& disk : fleet.get_disks()) {
@@ -148,6 +152,30 @@ void check_free_space(const Fleet& fleet, const MapState& state, Checks& checks)
        "Add disks to servers in three racks, delete or trim data, or unreserve a volume."});
 }
 
+void check_capacity(const CapacityStatus& capacity, Checks& checks) {
+  if (capacity.time_until_full && *capacity.time_until_full < kFillingWarningTime &&
+      capacity.growth_window >= kFillingObservationTime) {
+    checks.push_back({"cluster_filling", CheckSeverity::info,
+                      fmt::format("At the growth of the last {}, the cluster is full in {}",
+                                  format_duration(capacity.growth_window),
+                                  format_duration(*capacity.time_until_full)),
+                      "Add disks to servers in three racks, or delete or trim data."});
+  }
+  const auto check_limit = [&](const char* code, uint64_t limit_bytes, std::string_view event) {
+    // With too few servers, no amount of space would help.
+    if (limit_bytes == 0 || capacity.is_within(limit_bytes)) return;
+    checks.push_back(
+        {code, CheckSeverity::info,
+         fmt::format("The cluster stores {}, but could hold only {} after {}",
+                     format_size(capacity.stored_bytes), format_size(limit_bytes), event),
+         "Add disks, and keep the racks equal in capacity."});
+  };
+  check_limit("no_room_for_storm", capacity.storm_limit_bytes,
+              fmt::format("the drain of its {} largest disks", capacity.storm_disk_count));
+  check_limit("no_room_for_rack_loss", capacity.rack_loss_limit_bytes,
+              fmt::format("the loss of {}", capacity.largest_rack));
+}
+
 void check_reservations(const Fleet& fleet, Checks& checks) {
   size_t disk_count = 0;
   uint64_t missing_bytes = 0;
@@ -230,6 +258,7 @@ void check_placement(const Fleet& fleet, const MapState& state, const ClusterSta
   check_batches(fleet, status, checks);
   check_disks(fleet, state, checks);
   check_free_space(fleet, state, checks);
+  check_capacity(status.capacity, checks);
   check_reservations(fleet, checks);
   check_drain_space(fleet, checks);
 }

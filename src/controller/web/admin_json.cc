@@ -90,6 +90,23 @@ Json convert_to_json(std::span<const RackShortfall> shortfalls) {
   return racks;
 }
 
+Json convert_to_json(const CapacityStatus& capacity) {
+  return {
+      {"stored_bytes", capacity.stored_bytes},
+      {"limit_bytes", capacity.limit_bytes},
+      {"growth_bytes_per_day",
+       capacity.growth_bytes_per_day ? Json(std::llround(*capacity.growth_bytes_per_day)) : Json()},
+      {"growth_window_seconds", to_seconds(capacity.growth_window)},
+      {"seconds_until_full",
+       capacity.time_until_full ? Json(to_seconds(*capacity.time_until_full)) : Json()},
+      {"can_absorb_storm", capacity.can_absorb_storm()},
+      {"storm_disk_count", capacity.storm_disk_count},
+      {"storm_limit_bytes", capacity.storm_limit_bytes},
+      {"can_absorb_rack_loss", capacity.can_absorb_rack_loss()},
+      {"largest_rack", capacity.largest_rack},
+      {"rack_loss_limit_bytes", capacity.rack_loss_limit_bytes}};
+}
+
 Json convert_to_json(const ClusterStatus& status) {
   Json batches = Json::array();
   for (const BatchStatus& batch : status.batches) {
@@ -120,6 +137,7 @@ Json convert_to_json(const ClusterStatus& status) {
           {"blocked_bytes", status.blocked_bytes},
           {"rack_shortfalls", convert_to_json(status.rack_shortfalls)},
           {"batches", batches},
+          {"capacity", convert_to_json(status.capacity)},
           {"evacuation_paused", status.settings.is_evacuation_paused},
           {"read_p99_seconds", to_seconds(status.read_p99)},
           {"write_p99_seconds", to_seconds(status.write_p99)},

@@ -24,6 +24,7 @@ std::string describe_pull_steps(const DiskSummary& disk);
 
 Json convert_to_json(const DiskSummary& disk);
 Json convert_to_json(std::span<const RackShortfall> shortfalls);
+Json convert_to_json(const CapacityStatus& capacity);
 Json convert_to_json(const ClusterStatus& status);
 Json convert_to_json(const HealthCheck& check);
 Json convert_to_json(const EventRecord& event);

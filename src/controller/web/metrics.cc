@@ -68,6 +68,15 @@ void write_status(MetricWriter& writer, const ClusterStatus& status) {
               status.extents_at_risk);
   write_value("extents_blocked", "Extents that cannot move.", status.extents_blocked);
   write_value("blocked_bytes", "Capacity to add for the blocked extents.", status.blocked_bytes);
+  const CapacityStatus& capacity = status.capacity;
+  write_value("stored_bytes", "Stored and reserved data, counting one copy.",
+              capacity.stored_bytes);
+  write_value("stored_limit_bytes", "The most data that the cluster can hold.",
+              capacity.limit_bytes);
+  write_value("storm_limit_bytes", "The most data with which a storm can drain.",
+              capacity.storm_limit_bytes);
+  write_value("rack_loss_limit_bytes", "The most data with which the largest rack can be repaired.",
+              capacity.rack_loss_limit_bytes);
   write_value("evacuation_paused", "1 if planned moves are paused.",
               status.settings.is_evacuation_paused);
   write_value("moves_active", "Extents that are moving.", status.moves_active);

@@ -1,3 +1,4 @@
+#include <cmath>
 #include <map>
 
 #include "tools/cli/cluster_session.h"
@@ -42,6 +43,34 @@ std::vector<TableRow> describe_disks(const std::vector<DiskSummary>& disks) {
                                 format_size(capacity_bytes), holds)}};
 }
 
+std::string describe_growth(const CapacityStatus& capacity) {
+  if (!capacity.growth_bytes_per_day) return "not measured yet";
+  const double daily_bytes = *capacity.growth_bytes_per_day;
+  return fmt::format(
+      "{}{} a day over the last {}{}", daily_bytes < 0 ? "-" : "",
+      format_size(std::llround(std::abs(daily_bytes))), format_duration(capacity.growth_window),
+      capacity.time_until_full ? "; full in " + format_duration(*capacity.time_until_full) : "");
+}
+
+std::vector<TableRow> describe_capacity(const CapacityStatus& capacity) {
+  if (capacity.limit_bytes == 0) return {};
+  const auto describe_limit = [&](uint64_t limit_bytes) -> std::string {
+    if (limit_bytes == 0) return "no, fewer than 3 servers would remain";
+    return fmt::format("{}, up to {} of data", capacity.is_within(limit_bytes) ? "yes" : "no",
+                       format_size(limit_bytes));
+  };
+  return {
+      {"Data", fmt::format("{} of at most {}, counting one copy",
+                           format_size(capacity.stored_bytes), format_size(capacity.limit_bytes))},
+      {"Growth", describe_growth(capacity)},
+      {"Room for a storm",
+       fmt::format("{} (disks to drain: {})", describe_limit(capacity.storm_limit_bytes),
+                   capacity.storm_disk_count)},
+      {"Room for a rack loss",
+       fmt::format("{} (without {})", describe_limit(capacity.rack_loss_limit_bytes),
+                   capacity.largest_rack)}};
+}
+
 std::string format_batches(const std::vector<BatchStatus>& batches) {
   std::vector<TableRow> rows = {
       {"MODEL", "FIRMWARE", "DISKS", "FLAGGED", "COPY LIMIT", "LOSS WOULD DESTROY"}};
@@ -72,6 +101,7 @@ std::string format_status(const ClusterStatus& status, const std::vector<DiskSum
   std::vector<TableRow> rows = {{"Health", std::string(get_health_name(status.health))},
                                 {"Minimum copies", fmt::to_string(status.min_copies)}};
   std::ranges::move(describe_disks(disks), std::back_inserter(rows));
+  std::ranges::move(describe_capacity(status.capacity), std::back_inserter(rows));
   rows.push_back({"Extents", fmt::format("{} in total, {} degraded, {} at risk, {} blocked",
                                          status.extent_count, status.extents_degraded,
                                          status.extents_at_risk, status.extents_blocked)});

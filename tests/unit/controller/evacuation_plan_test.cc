@@ -1,5 +1,8 @@
 #include "controller/moves/evacuation_plan.h"
 
+#include "config/units.h"
+#include "disk/engine/space_account.h"
+#include "protocol/discovery_messages.h"
 #include "support/fleet_fixture.h"
 
 namespace evac::evacuation_plan_test {
@@ -25,15 +28,29 @@ TEST_F(EvacuationPlanTest, CountsAtRiskExtentOnceAndEachOfItsCopies) {
 
 TEST_F(EvacuationPlanTest, ReportsShortfallAsDiskCapacity) {
   add_disks(4);
-  add_extents(make_set(1, 2, 3), 10);
+  add_extents(make_set(1, 2, 3), 70);
   set_used_bytes(4, 78 * kMiB);
   const EvacuationPlan plan = compute_evacuation_plan(fleet, get_map(), {DiskId{1}});
-  EXPECT_EQ(plan.blocked_extent_count, 8U);
-  EXPECT_EQ(plan.shortfall_bytes, 10 * kMiB * 101 / 100);
+  EXPECT_EQ(plan.blocked_extent_count, 68U);
+  EXPECT_EQ(plan.shortfall_bytes, 84 * kMiB);
   ASSERT_EQ(plan.rack_shortfalls.size(), 1U);
   EXPECT_EQ(plan.rack_shortfalls[0].rack, "rack-1");
   ASSERT_EQ(plan.targets.size(), 1U);
   EXPECT_DOUBLE_EQ(plan.targets[0].fill_level, 0.8);
+}
+
+TEST_F(EvacuationPlanTest, PrintsEachShortfallAsValidDiskSize) {
+  add_disks(3);
+  add_extents(make_set(1, 2, 3));
+  for (uint64_t byte_count = kBlockSize; byte_count < 100 * kKiB * kGiB; byte_count += byte_count / 7) {
+    set_used_bytes(1, byte_count);
+    const uint64_t size_bytes =
+        compute_evacuation_plan(fleet, get_map(), {DiskId{1}}).shortfall_bytes;
+    EXPECT_EQ(parse_size(format_size(size_bytes)).value_or(0), size_bytes);
+    EXPECT_GE(size_bytes, kMinimumDiskSize);
+    const auto limits = store::compute_space_limits(store::Layout({.size_bytes = size_bytes}));
+    EXPECT_GE(limits[std::to_underlying(SpaceClass::planned_move)], byte_count);
+  }
 }
 
 TEST_F(EvacuationPlanTest, ExtrapolatesFromSampleOfLargeDrain) {
@@ -42,7 +59,7 @@ TEST_F(EvacuationPlanTest, ExtrapolatesFromSampleOfLargeDrain) {
   add_extents(make_set(1, 2, 3), kExtentCount);
   const EvacuationPlan plan = compute_evacuation_plan(fleet, get_map(), {DiskId{1}});
   EXPECT_EQ(plan.blocked_extent_count, kExtentCount);
-  EXPECT_NEAR(static_cast<double>(plan.shortfall_bytes) / kMiB, 1.01 * kExtentCount / 0.8, 1);
+  EXPECT_EQ(format_size(plan.shortfall_bytes), "60.5 GiB");
 }
 
 }  // namespace

@@ -1,0 +1,143 @@
+#include "controller/fleet/capacity_forecast.h"
+
+#include <cmath>
+#include <ranges>
+
+namespace evac {
+namespace {
+
+constexpr Duration kGrowthSampleInterval = 5s;
+/// The weight of a sample falls to 1/e in this time, which evens out the days of the week.
+constexpr Duration kGrowthTimeConstant = 7 * 24h;
+constexpr Duration kMinimumGrowthObservation = 1min;
+constexpr Duration kMaximumForecast = 10 * 365 * 24h;
+/// A storm flags one in this many disks: 400 of 12,000.
+constexpr size_t kDisksPerStormDisk = 30;
+
+/// By server or rack.
+using BytesByDomain = std::map<uint32_t, uint64_t>;
+
+/// Returns the stored and reserved data, counting one copy. It is extrapolated from the available
+/// disks, so that outages and repairs do not look like growth. Nothing if no such disk has
+/// reported.
+std::optional<uint64_t> estimate_stored_bytes(const Fleet& fleet, const MapState& state) {
+  if (state.get_extent_count() == 0) return 0;
+  double byte_count = 0;
+  size_t copy_count = 0;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (!fleet.is_available(disk) || disk.report.usage.capacity_bytes == 0) continue;
+    byte_count += static_cast<double>(disk.report.usage.get_committed_bytes());
+    copy_count += state.get_disk_extents(disk.record.id).size();
+  }
+  if (copy_count == 0) return std::nullopt;
+  return std::llround(byte_count / static_cast<double>(copy_count) *
+                      static_cast<double>(state.get_extent_count()));
+}
+
+/// Returns the most data whose three copies fit into `domains`, with up to `copy_limit` in each.
+uint64_t compute_fitting_bytes(const BytesByDomain& domains, size_t copy_limit) {
+  std::array<uint64_t, kReplicaCount> largest{};
+  std::ranges::partial_sort_copy(domains | std::views::values, largest, std::greater());
+  uint64_t remaining_bytes = 0;
+  for (const auto& [domain, byte_count] : domains) remaining_bytes += byte_count;
+  uint64_t fitting_bytes = UINT64_MAX;
+  // However large a domain is, the others must hold the copies beyond its limit.
+  for (size_t index = 0; index * copy_limit < kReplicaCount; ++index) {
+    fitting_bytes = std::min(fitting_bytes, remaining_bytes / (kReplicaCount - index * copy_limit));
+    remaining_bytes -= largest[index];
+  }
+  return fitting_bytes;
+}
+
+struct DiskLimit {
+  FailureDomains::Location location;
+  uint64_t client_bytes = 0;
+  uint64_t planned_bytes = 0;
+  const std::string* rack = nullptr;
+};
+
+/// Returns the disks that are neither flagged nor lost, the largest first.
+std::vector<DiskLimit> list_disk_limits(const Fleet& fleet) {
+  std::vector<DiskLimit> disks;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (disk.record.is_lost() || disk.record.is_flagged()) continue;
+    const StoreUsage& usage = disk.report.usage;
+    disks.push_back({fleet.get_domains().get_location(disk.record.id),
+                     usage.get_limit(SpaceClass::client), usage.get_limit(SpaceClass::planned_move),
+                     &disk.record.rack});
+  }
+  std::ranges::sort(disks, std::greater(), [](const DiskLimit& disk) {
+    return std::tuple(disk.client_bytes, disk.location.rack, disk.location.server);
+  });
+  return disks;
+}
+
+/// Returns the most data that fits below `limit` on `disks`, in as many racks as they have.
+uint64_t compute_data_limit(std::span<const DiskLimit> disks, uint64_t DiskLimit::* limit) {
+  BytesByDomain servers;
+  BytesByDomain racks;
+  for (const DiskLimit& disk : disks) {
+    servers[disk.location.server] += disk.*limit;
+    racks[disk.location.rack] += disk.*limit;
+  }
+  const size_t rack_copy_limit = kReplicaCount + 1 - std::clamp(racks.size(), 1UZ, kReplicaCount);
+  return std::min(compute_fitting_bytes(servers, 1), compute_fitting_bytes(racks, rack_copy_limit));
+}
+
+void add_rack_loss(std::vector<DiskLimit> disks, CapacityStatus& capacity) {
+  BytesByDomain racks;
+  for (const DiskLimit& disk : disks) racks[disk.location.rack] += disk.planned_bytes;
+  const uint32_t largest_rack =
+      std::ranges::max_element(racks, {}, &BytesByDomain::value_type::second)->first;
+  const auto is_lost = [&](const DiskLimit& disk) { return disk.location.rack == largest_rack; };
+  capacity.largest_rack = *std::ranges::find_if(disks, is_lost)->rack;
+  std::erase_if(disks, is_lost);
+  capacity.rack_loss_limit_bytes = compute_data_limit(disks, &DiskLimit::planned_bytes);
+}
+
+void add_growth(const DataGrowth& growth, CapacityStatus& capacity) {
+  if (growth.weighted_seconds < to_seconds(kMinimumGrowthObservation)) return;
+  const double bytes_per_second = growth.weighted_bytes / growth.weighted_seconds;
+  capacity.growth_bytes_per_day = bytes_per_second * to_seconds(24h);
+  capacity.growth_window = from_seconds(growth.weighted_seconds);
+  const auto free_bytes = static_cast<double>(
+      capacity.limit_bytes - std::min(capacity.stored_bytes, capacity.limit_bytes));
+  if (free_bytes < bytes_per_second * to_seconds(kMaximumForecast)) {
+    capacity.time_until_full = from_seconds(free_bytes / bytes_per_second);
+  }
+}
+
+}  // namespace
+
+void sample_growth(const Fleet& fleet, const MapState& state, DataGrowth& growth) {
+  const WallTime now = get_wall_time();
+  if (growth.sample_time && abs(now - *growth.sample_time) < kGrowthSampleInterval) return;
+  const std::optional<uint64_t> stored_bytes = estimate_stored_bytes(fleet, state);
+  if (!stored_bytes || !fleet.has_all_heartbeats()) return;
+  if (growth.sample_time && now > *growth.sample_time) {
+    const double seconds = to_seconds(now - *growth.sample_time);
+    const double weight = std::exp(-seconds / to_seconds(kGrowthTimeConstant));
+    growth.weighted_seconds = weight * growth.weighted_seconds + seconds;
+    growth.weighted_bytes = weight * growth.weighted_bytes + static_cast<double>(*stored_bytes) -
+                            static_cast<double>(growth.stored_bytes);
+  }
+  growth.sample_time = now;
+  growth.stored_bytes = *stored_bytes;
+}
+
+CapacityStatus compute_capacity_status(const Fleet& fleet, const MapState& state) {
+  const DataGrowth growth = state.get_leader() ? state.get_leader()->growth : DataGrowth();
+  CapacityStatus capacity{.stored_bytes =
+                              estimate_stored_bytes(fleet, state).value_or(growth.stored_bytes)};
+  const std::vector<DiskLimit> disks = list_disk_limits(fleet);
+  if (disks.empty()) return capacity;
+  capacity.limit_bytes = compute_data_limit(disks, &DiskLimit::client_bytes);
+  capacity.storm_disk_count = divide_rounding_up(disks.size(), kDisksPerStormDisk);
+  capacity.storm_limit_bytes = compute_data_limit(
+      std::span(disks).subspan(capacity.storm_disk_count), &DiskLimit::planned_bytes);
+  add_rack_loss(disks, capacity);
+  add_growth(growth, capacity);
+  return capacity;
+}
+
+}  // namespace evac

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "controller/fleet/fleet.h"
+#include "protocol/admin_messages.h"
+
+namespace evac {
+
+/// Adds the present amount of data to `growth`. The leader calls it with each renewal.
+void sample_growth(const Fleet& fleet, const MapState& state, DataGrowth& growth);
+
+/// Estimates how much data the cluster can hold, now and after failures; see docs/capacity.md.
+CapacityStatus compute_capacity_status(const Fleet& fleet, const MapState& state);
+
+}  // namespace evac
