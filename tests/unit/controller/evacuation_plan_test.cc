@@ -42,7 +42,8 @@ TEST_F(EvacuationPlanTest, ReportsShortfallAsDiskCapacity) {
 TEST_F(EvacuationPlanTest, PrintsEachShortfallAsValidDiskSize) {
   add_disks(3);
   add_extents(make_set(1, 2, 3));
-  for (uint64_t byte_count = kBlockSize; byte_count < 100 * kKiB * kGiB; byte_count += byte_count / 7) {
+  for (uint64_t byte_count = kBlockSize; byte_count < 100 * kKiB * kGiB;
+       byte_count += byte_count / 7) {
     set_used_bytes(1, byte_count);
     const uint64_t size_bytes =
         compute_evacuation_plan(fleet, get_map(), {DiskId{1}}).shortfall_bytes;
