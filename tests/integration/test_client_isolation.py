@@ -36,7 +36,7 @@ def connect_disk(cluster, disk_number, credentials):
 
 def make_range_read(epoch=1, revision=1, generation=0):
     header = (1, VOLUME_ID, 0, epoch, revision, generation)
-    return (METHODS["read_range"], *header, 0, False, 0, 16 * BLOCK_SIZE, 0)
+    return (METHODS["read_range"], *header, 0, False, 0, 16 * BLOCK_SIZE, 0, 0)
 
 
 def offer_entry(connection, disk_number, extent_index, epoch):

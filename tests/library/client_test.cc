@@ -38,13 +38,7 @@ class ClientTest : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override { ASSERT_TRUE(client.create_volume(name, kVolumeSize)); }
   void TearDown() override {
-    const auto deadline = std::chrono::steady_clock::now() + release_timeout;
-    Result<void> result = client.delete_volume(name);
-    while (!result && result.error().status == EVAC_FENCED &&
-           std::chrono::steady_clock::now() < deadline) {
-      std::this_thread::sleep_for(10ms);
-      result = client.delete_volume(name);
-    }
+    const Result<void> result = client.delete_volume(name);
     EXPECT_TRUE(result) << result.error().message;
   }
 
@@ -58,7 +52,6 @@ class ClientTest : public testing::TestWithParam<bool> {
     }
   }
 
-  std::chrono::seconds release_timeout{0};
   const std::string name = "library-test";
   Client client = open_client(GetParam());
 };
@@ -85,11 +78,17 @@ TEST_P(ClientTest, ReportsErrorsWithStatusAndMessage) {
   EXPECT_EQ(client.poll(0s).has_value(), GetParam());
 }
 
-TEST_P(ClientTest, IsFencedByLaterWriter) {
-  // The release by two clients of one owner waits for the reports of both.
-  release_timeout = 30s;
+TEST_P(ClientTest, SecondClientCannotWriteBesideAConnectedWriter) {
   const Volume first = client.open_volume(name).value();
   ASSERT_TRUE(first.write(0, make_bytes(10, 1)));
+  const Volume second = open_client(GetParam()).open_volume(name).value();
+  EXPECT_EQ(second.write(0, make_bytes(10, 2)).error().status, EVAC_FENCED);
+  EXPECT_EQ(read_bytes(second, 0, 10), make_bytes(10, 1));
+  EXPECT_TRUE(first.write(0, make_bytes(10, 3)));
+}
+
+TEST_P(ClientTest, IsFencedByAWriterThatHasClosed) {
+  const Volume first = client.open_volume(name).value();
   ASSERT_TRUE(open_client(GetParam()).open_volume(name).value().write(0, make_bytes(10, 2)));
   EXPECT_EQ(first.write(0, make_bytes(10, 3)).error().status, EVAC_FENCED);
   EXPECT_EQ(read_bytes(first, 0, 10), make_bytes(10, 2));
