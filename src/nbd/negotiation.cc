@@ -59,12 +59,6 @@ std::string describe_malformed_option(Option option, std::string_view data) {
                      std::to_underlying(option), data.size(), kMaximumStringSize);
 }
 
-OptionReply to_export_refusal(ErrorCode code) {
-  if (code == ErrorCode::permission_denied) return OptionReply::error_policy;
-  // It is the protocol's only temporary refusal.
-  return is_transient(code) ? OptionReply::error_shutdown : OptionReply::error_unknown_export;
-}
-
 }  // namespace
 
 Task<Result<void>> Negotiation::exchange_greetings() {
@@ -110,6 +104,7 @@ Task<Result<std::string>> Negotiation::receive_export_request(ExportCatalog& cat
       case Option::abort:
         queue_reply(OptionReply::acknowledgement);
         EVAC_CO_TRY(co_await send_output());
+        EVAC_CO_TRY(co_await stream_->send_closure_alert());
         co_return make_error(ErrorCode::unavailable, "the client ended the handshake");
       case Option::list:
         if (require_empty_data(data)) co_await list_exports(catalog);
@@ -138,12 +133,14 @@ Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
   } else if (option_ == Option::export_name) {
     // This option has no error reply.
     co_return std::unexpected(volume.error());
+  } else if (const Error& error = volume.error(); is_transient(error.code)) {
+    log_message(LogLevel::warning, "cannot open an export: cause={}", error.message);
+    // NBD has no temporary refusal. After ERR_SHUTDOWN, the client would have to disconnect.
+    queue_error(OptionReply::error_unknown_export, "temporarily unavailable: " + error.message);
   } else {
-    const OptionReply reply = to_export_refusal(volume.error().code);
-    if (reply == OptionReply::error_shutdown) {
-      log_message(LogLevel::warning, "cannot open an export: cause={}", volume.error().message);
-    }
-    queue_error(reply, volume.error().message);
+    queue_error(error.code == ErrorCode::permission_denied ? OptionReply::error_policy
+                                                           : OptionReply::error_unknown_export,
+                error.message);
   }
   EVAC_CO_TRY(co_await send_output());
   if (!volume || option_ == Option::info) co_return std::nullopt;

@@ -9,7 +9,8 @@ struct CommandRules {
   std::string_view name;
   /// Besides FUA, which every command accepts.
   uint16_t allowed_flags = 0;
-  bool is_modifying = false;
+  /// On a shared volume. A trim is advisory, and skips the partial blocks instead.
+  bool needs_whole_blocks = false;
   bool has_payload = false;
   ErrorCode out_of_range_error = ErrorCode::invalid_argument;
 };
@@ -18,16 +19,16 @@ struct CommandRules {
 constexpr std::array<CommandRules, 8> kCommandRules = {{
     {.name = "read", .allowed_flags = kDoNotFragmentFlag, .has_payload = true},
     {.name = "write",
-     .is_modifying = true,
+     .needs_whole_blocks = true,
      .has_payload = true,
      .out_of_range_error = ErrorCode::no_space},
     {.name = "disconnect"},
     {.name = "flush"},
-    {.name = "trim", .is_modifying = true},
+    {.name = "trim"},
     {.name = "cache"},
     {.name = "write-zeroes",
      .allowed_flags = kNoHoleFlag,
-     .is_modifying = true,
+     .needs_whole_blocks = true,
      .out_of_range_error = ErrorCode::no_space},
     {.name = "block-status", .allowed_flags = kRequestOneFlag},
 }};
@@ -46,7 +47,7 @@ Result<void> validate_range(const CommandRules& rules, uint64_t offset, uint32_t
                       "{} rejected: offset={} length={} exceeds volume size={}", rules.name, offset,
                       length, volume.get_size());
   }
-  if (rules.is_modifying && volume.is_shared() && (offset | length) % kBlockSize != 0) {
+  if (rules.needs_whole_blocks && volume.is_shared() && (offset | length) % kBlockSize != 0) {
     return make_error(ErrorCode::invalid_argument,
                       "{} rejected: offset={} and length={} must be multiples of {} on a shared "
                       "volume",

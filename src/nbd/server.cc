@@ -57,6 +57,7 @@ struct Selection {
 
 /// Closing a socket with unread input, such as TLS's closure alert, would drop its unsent replies.
 Task<Result<void>> shut_down_connection(Connection& connection) {
+  EVAC_CO_TRY(co_await connection.negotiation.get_stream().send_closure_alert());
   ::shutdown(connection.socket.get_socket().get(), SHUT_WR);
   std::array<std::byte, 64> discarded{};
   const iovec buffer{discarded.data(), discarded.size()};

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/log.h"
+#include "client/write_outcome.h"
 #include "nbd/request_validation.h"
 #include "nbd/write_replies.h"
 #include "net/stream_reader.h"
@@ -23,6 +24,8 @@ constexpr Duration kFailureLogInterval = 1s;
 /// NBD has no ping, but all replies of a session can start with these bytes: the magic number, and
 /// then the flags of a final chunk or the high bytes of an error number.
 constexpr size_t kReplyPrefixSize = 6;
+/// The zeros of a request with NO_HOLE are written in parts of this size.
+constexpr size_t kZeroPayloadSize = 4 * kMiB;
 
 /// The volume keeps the payload of a cancelled write, which counts for as long.
 struct AccountedPayload {
@@ -31,11 +34,17 @@ struct AccountedPayload {
   Buffer payload;
 };
 
+bool allocates_zeros(const Request& request) {
+  return request.get_command() == Command::write_zeroes && (request.flags & kNoHoleFlag) != 0;
+}
+
 /// The client library transfers whole blocks, so a request holds memory for each that it touches.
 size_t get_memory_cost(const Request& request) {
   const Command command = request.get_command();
-  if (command != Command::read && command != Command::write) return kBlockSize;
-  return divide_rounding_up(request.offset % kBlockSize + request.length, kBlockSize) * kBlockSize;
+  const size_t size =
+      divide_rounding_up(request.offset % kBlockSize + request.length, kBlockSize) * kBlockSize;
+  if (allocates_zeros(request)) return std::min(size, kZeroPayloadSize);
+  return command == Command::read || command == Command::write ? size : kBlockSize;
 }
 
 bool is_write(const Request& request) {
@@ -164,7 +173,7 @@ class Session {
       RequestMemory::Permit memory;
       RequestMemory::Permit first_write_memory;
       if (deferred_requests_.empty()) {
-        if (request.get_command() == Command::write && !has_writer_) {
+        if ((request.get_command() == Command::write || allocates_zeros(request)) && !has_writer_) {
           first_write_memory = co_await first_write_memory_.acquire_bytes(
               get_memory_cost(request), [this] { return has_writer_ || has_peer_shut_down_(); });
         }
@@ -205,7 +214,7 @@ class Session {
   Task<Result<void>> reject_request(const Request& request, const Error& error) {
     size_t payload_size = request.get_command() == Command::write ? request.length.value() : 0;
     if (payload_size > kMaximumSkippedPayloadSize) {
-      send_error(request, error);
+      report_failure(request, error);
       co_return std::unexpected(error);
     }
     // Clients do not expect the reply before they have sent the whole request.
@@ -214,7 +223,7 @@ class Session {
       EVAC_CO_TRY(co_await reader_.read_exact(skipped.get_span()));
       payload_size -= skipped.size();
     }
-    send_error(request, error);
+    report_failure(request, error);
     co_return {};
   }
 
@@ -242,8 +251,10 @@ class Session {
                                    std::move(first_write_memory)));
       case Command::trim:
       case Command::write_zeroes:
-        co_return co_await serve_write(request,
-                                       volume_.write_zeroes(request.offset, request.length));
+        co_return co_await serve_write(
+            request, allocates_zeros(request)
+                         ? write_zero_payloads(request, std::move(first_write_memory))
+                         : deallocate_range(request));
       case Command::block_status:
         co_await write_order_->order_read(volume_, request.offset, request.length);
         co_await write_order_->wait_for_closed_writers(request.offset, request.length);
@@ -284,6 +295,30 @@ class Session {
     const Result<void> result = co_await volume_.write(offset, accounted_payload);
     owner->permit.reset();
     co_return result;
+  }
+
+  Task<Result<void>> write_zero_payloads(Request request,
+                                         RequestMemory::Permit first_write_memory) {
+    has_writer_ = true;
+    first_write_memory.reset();
+    const Buffer zeros = Buffer::allocate(get_memory_cost(request));
+    std::ranges::fill(zeros.get_span(), std::byte{0});
+    const uint64_t base = request.offset / kBlockSize * kBlockSize;
+    const uint64_t end = request.offset + request.length;
+    co_return co_await run_write_parts(
+        divide_rounding_up(end - base, zeros.size()), 1, [&](size_t index) {
+          const uint64_t start = std::max(request.offset.value(), base + index * zeros.size());
+          const uint64_t size = std::min(end, base + (index + 1) * zeros.size()) - start;
+          return volume_.write(start, zeros.slice(0, size));
+        });
+  }
+
+  Task<Result<void>> deallocate_range(Request request) {
+    const uint64_t alignment = volume_.is_shared() ? kBlockSize : 1;
+    const uint64_t start = divide_rounding_up(request.offset.value(), alignment) * alignment;
+    const uint64_t end = (request.offset + request.length) / alignment * alignment;
+    if (start >= end) co_return {};
+    co_return co_await volume_.write_zeroes(start, end - start);
   }
 
   bool try_send_prefix_byte() {

@@ -74,7 +74,6 @@ enum class OptionReply : uint32_t {
   error_invalid = 0x80000003,
   error_tls_required = 0x80000005,
   error_unknown_export = 0x80000006,
-  error_shutdown = 0x80000007,
   error_too_big = 0x80000009,
 };
 

@@ -37,6 +37,8 @@ class Stream {
   virtual void pause_read() {}
   /// Writes at least one byte.
   virtual Task<Result<size_t>> write_some(std::span<const iovec> buffers) = 0;
+  /// Sends TLS's close_notify if the stream is encrypted. No write may be pending or follow.
+  virtual Task<Result<void>> send_closure_alert() { co_return {}; }
   /// Absent unless the stream authenticates its peer.
   virtual std::optional<PeerIdentity> get_peer_identity() const { return std::nullopt; }
   /// The numeric address of the peer, without its port; empty if it is unknown.

@@ -95,6 +95,7 @@ def test_databases_survive_an_upgrade_a_storm_kills_and_an_outage(attached_host)
     assert guest.run("cat /sys/block/nbd0/queue/io_timeout") == "2000"
 
     upgrade_cluster_and_attachments(cluster, guest)
+    assert guest.run("cat /sys/block/nbd0/queue/max_sectors_kb") == "1024"
 
     dead_disk, *flagged_disks = cluster.locate_block("ext4", 0)["disks"]
     cluster.run("sim", "degrade", dead_disk, *flagged_disks)

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import socket
+import ssl
 import struct
 import urllib.parse
 
@@ -10,7 +11,9 @@ import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from harness.programs import run_program
+from rpc_connection import create_tls_context, split_address
 from volume_data import assert_contents, create_filled_volume
 
 REQUEST_MAGIC = 0x25609513
@@ -95,6 +98,63 @@ def test_block_status_follows_writes_and_trims(module_cluster):
     handle.trim(BLOCK_SIZE, 2 * BLOCK_SIZE)
     assert get_extents(handle, 4 * BLOCK_SIZE) == [BLOCK_SIZE, HOLE_AND_ZERO, BLOCK_SIZE, 0] * 2
     assert get_extents(handle, MIB, nbd.CMD_FLAG_REQ_ONE) == [BLOCK_SIZE, HOLE_AND_ZERO]
+
+
+@pytest.mark.parametrize(("offset", "length"), [(5, 7), (BLOCK_SIZE - 1, 4 * MIB + 2)])
+def test_zeroing_with_no_hole_allocates_its_blocks(module_cluster, offset, length):
+    handle = connect_unchecked(module_cluster.create_volume(f"no-hole-{offset}", 5 * MIB))
+    handle.pwrite(b"xx", offset - 1)
+    handle.pwrite(b"yy", offset + length - 1)
+    handle.zero(length, offset, nbd.CMD_FLAG_NO_HOLE)
+    contents = bytes(offset - 1) + b"x" + bytes(length) + b"y"
+    assert_contents(handle, contents + bytes(5 * MIB - len(contents)))
+    allocated_size = -(-len(contents) // BLOCK_SIZE) * BLOCK_SIZE
+    assert get_extents(handle, 5 * MIB, nbd.CMD_FLAG_REQ_ONE) == [allocated_size, 0]
+    module_cluster.run("volume", "delete", f"no-hole-{offset}", "--force", "--purge")
+
+
+def test_rejected_request_is_logged(module_cluster):
+    handle = connect_unchecked(module_cluster.create_volume("logged", MIB))
+    assert get_error_name(handle.pread, 12345, MIB) == "EINVAL"
+    log_path = module_cluster.directory / "gateway-0/process.log"
+    wait_until(lambda: "length=12345 exceeds" in log_path.read_text(), "the log message")
+
+
+def test_temporary_refusal_keeps_the_handshake_open(cluster):
+    uri = cluster.create_volume("volume", MIB)
+    controllers = cluster.list_process_names("controller")
+    cluster.pause_processes(*controllers)
+    handle = nbd.NBD()
+    handle.set_opt_mode(True)
+    handle.connect_uri(uri)
+    assert get_error_name(handle.opt_go) == "ENOENT"
+    cluster.resume_processes(*controllers)
+    cluster.run("status", "--wait")
+    handle.opt_go()
+    handle.pwrite(b"a", 0)
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_gateway_closes_tls_before_the_socket(start_cluster, version):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3, gateways=1)
+    cluster.create_volume("volume", MIB)
+    credentials = cluster.directory / "certificates/operator"
+    context = create_tls_context(credentials, credentials)
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    context.maximum_version = version
+    abort = struct.pack(">8sII", b"IHAVEOPT", 2, 0)
+    disconnect = struct.pack(">8sII6sIHHQQI", b"IHAVEOPT", 1, 6, b"volume", REQUEST_MAGIC, 0, 2, 0,
+                             0, 0)
+    for request, reply_size in (abort, 20), (disconnect, 10):
+        address = split_address(cluster.get_process("gateway-0")["address"])
+        connection = socket.create_connection(address)
+        connection.recv(18, socket.MSG_WAITALL)
+        connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 5, 0))
+        connection.recv(20, socket.MSG_WAITALL)
+        # Without close_notify, the read raises SSLEOFError.
+        with context.wrap_socket(connection, suppress_ragged_eofs=False) as secured:
+            secured.sendall(request)
+            assert len(secured.makefile("rb").read()) == reply_size
 
 
 @pytest.mark.parametrize("structured_replies", [False, True])

@@ -38,7 +38,7 @@ def test_concurrent_small_writes_of_qemu_are_refused(module_cluster):
 
 @pytest.mark.parametrize("command", [
     "write 0 1", "write 0 512", "write 1 65535", "write 4k 64k", "write 0 68k",
-    "write -z 4k 4k", "write -z 1 65535", "write -z -u 0 68k", "discard 4k 4k", "discard 0 68k",
+    "write -z 4k 4k", "write -z 1 65535", "write -z -u 0 68k",
 ])
 def test_unaligned_change_of_qemu_is_refused(module_cluster, command):
     name = command.replace(" ", "-")
@@ -48,6 +48,18 @@ def test_unaligned_change_of_qemu_is_refused(module_cluster, command):
     result = run_program("qemu-io", "-f", "raw", "-d", "unmap", "-c", command, uri,
                          expected_status=1)
     assert "failed: Invalid argument" in result.stdout
+    assert_contents(handle, contents)
+
+
+def test_unaligned_discard_of_qemu_changes_only_whole_blocks(module_cluster):
+    uri = module_cluster.create_volume("discard", MIB, shared=True)
+    handle, contents = module_cluster.connect("discard"), bytearray(os.urandom(MIB))
+    handle.pwrite(contents, 0)
+    run_program("qemu-io", "-f", "raw", "-d", "unmap", "-c", "discard 4k 4k",
+                "-c", "discard 60k 72k", uri)
+    handle.trim(3 * BLOCK_SIZE, 4 * BLOCK_SIZE + 1)
+    for index in 1, 5, 6:
+        contents[index * BLOCK_SIZE:(index + 1) * BLOCK_SIZE] = bytes(BLOCK_SIZE)
     assert_contents(handle, contents)
 
 

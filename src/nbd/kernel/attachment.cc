@@ -61,6 +61,12 @@ Task<void> maintain_device(VolumeClient& client, VolumeHandle& volume, RequestTr
     log_message(LogLevel::warning, "a restart of this process will stall requests: cause={}",
                 shortened.error().message);
   }
+  const Result<void> enlarged = co_await run_device_call(
+      [&] { return set_maximum_request_size(index, kMaximumRangeBlocks * kBlockSize); });
+  if (!enlarged) {
+    log_message(LogLevel::warning, "the kernel will split large requests: cause={}",
+                enlarged.error().message);
+  }
   on_ready();
   while (true) {
     co_await sleep_for(kSessionReportInterval);

@@ -66,6 +66,14 @@ std::string read_attribute(uint32_t index, std::string_view name) {
   return value;
 }
 
+/// Writes only a changed value, because a write can wait for the device's requests.
+Result<void> write_attribute(uint32_t index, std::string_view name, uint64_t value) {
+  if (read_attribute(index, name) == std::to_string(value)) return {};
+  const std::string path = fmt::format("/sys/block/nbd{}/{}", index, name);
+  if (std::ofstream(path) << value << std::flush) return {};
+  return make_system_error(ErrorCode::io_error, "write " + path, errno);
+}
+
 void add_socket(nl_msg* message, const FileDescriptor& socket) {
   nlattr* sockets = nla_nest_start(message, NBD_ATTR_SOCKETS);
   nlattr* item = nla_nest_start(message, NBD_SOCK_ITEM);
@@ -131,11 +139,12 @@ Result<void> resize_device(uint32_t index, const std::string& backend, uint64_t 
 }
 
 Result<void> shorten_resend_interval(uint32_t index) {
-  if (read_attribute(index, "queue/io_timeout") == std::to_string(kResendInterval / 1ms)) return {};
   // NBD_ATTR_TIMEOUT would also close a live connection at each expiry.
-  const std::string path = fmt::format("/sys/block/nbd{}/queue/io_timeout", index);
-  if (std::ofstream(path) << kResendInterval / 1ms << std::flush) return {};
-  return make_system_error(ErrorCode::io_error, "write " + path, errno);
+  return write_attribute(index, "queue/io_timeout", kResendInterval / 1ms);
+}
+
+Result<void> set_maximum_request_size(uint32_t index, size_t size_bytes) {
+  return write_attribute(index, "queue/max_sectors_kb", size_bytes / kKiB);
 }
 
 Result<void> disconnect_device(uint32_t index) {

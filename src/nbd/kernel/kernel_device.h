@@ -40,5 +40,7 @@ Result<void> set_disconnect_on_close(uint32_t index, const std::string& backend,
 Result<void> resize_device(uint32_t index, const std::string& backend, uint64_t size_bytes);
 /// Lowers from 30 s the time until the kernel sends a request of a lost connection to the next one.
 Result<void> shorten_resend_interval(uint32_t index);
+/// Lets the kernel send requests of up to `size_bytes`. The driver's default is 128 KiB.
+Result<void> set_maximum_request_size(uint32_t index, size_t size_bytes);
 
 }  // namespace evac::nbd

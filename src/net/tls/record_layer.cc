@@ -243,7 +243,7 @@ void RecordLayer::seal_records(Source& source) {
   }
   while (!source.is_empty() && end <= buffer.data() + kBufferSize - kMaximumRecordSize) {
     sealed_size_ += source.get_record_content_size();
-    end = seal_record(SSL3_RT_APPLICATION_DATA, source, end);
+    end = seal_record(is_sending_alert_ ? SSL3_RT_ALERT : SSL3_RT_APPLICATION_DATA, source, end);
   }
   output_ = buffer.slice(0, end - buffer.data());
 }

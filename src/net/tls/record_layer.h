@@ -31,6 +31,8 @@ class RecordLayer final : public SocketCodec {
   /// Returns only authenticated bytes. After an error, all calls return it.
   Result<size_t> receive_bytes(SocketAccess& socket, std::span<const iovec> buffers) override;
   Result<size_t> send_bytes(SocketAccess& socket, std::span<const iovec> buffers) override;
+  /// Makes all later output the content of alert records. Precondition: no send is in progress.
+  void start_alert() { is_sending_alert_ = true; }
 
  private:
   class Source;
@@ -65,6 +67,7 @@ class RecordLayer final : public SocketCodec {
   Buffer output_;
   /// The bytes of the caller's buffers that have been encrypted.
   size_t sealed_size_ = 0;
+  bool is_sending_alert_ = false;
 };
 
 }  // namespace evac

@@ -79,10 +79,11 @@ void TlsStream::store_secret(const SSL* session, const char* line) {
 /// OpenSSL has used neither secret, because it sends no session tickets and does not read ahead.
 void TlsStream::install_record_layer() {
   auto* const socket = dynamic_cast<TcpStream*>(inner_.get());
-  has_record_layer_ = socket != nullptr && secret_count_ == 2;
-  if (has_record_layer_) {
+  if (socket != nullptr && secret_count_ == 2) {
     EVAC_CHECK(SSL_get_num_tickets(session_.get()) == 0 && SSL_has_pending(session_.get()) == 0);
-    socket->set_codec(std::make_unique<RecordLayer>(record_options_, unread_input_));
+    auto record_layer = std::make_unique<RecordLayer>(record_options_, unread_input_);
+    record_layer_ = record_layer.get();
+    socket->set_codec(std::move(record_layer));
     unread_input_ = {};
     input_ = {};
     SSL_free_buffers(session_.get());
@@ -162,7 +163,7 @@ Task<Result<size_t>> TlsStream::read_with_current_list(std::span<const iovec> bu
 }
 
 Task<Result<size_t>> TlsStream::read_plaintext(std::span<const iovec> buffers) {
-  return has_record_layer_ ? inner_->read_some(buffers) : read_with_openssl(buffers);
+  return record_layer_ != nullptr ? inner_->read_some(buffers) : read_with_openssl(buffers);
 }
 
 Task<Result<size_t>> TlsStream::write_with_current_list(std::span<const iovec> buffers) {
@@ -172,7 +173,27 @@ Task<Result<size_t>> TlsStream::write_with_current_list(std::span<const iovec> b
 
 Task<Result<size_t>> TlsStream::write_some(std::span<const iovec> buffers) {
   if (registry_ && registry_->is_list_expired()) return write_with_current_list(buffers);
-  return has_record_layer_ ? inner_->write_some(buffers) : write_with_openssl(buffers);
+  return record_layer_ != nullptr ? inner_->write_some(buffers) : write_with_openssl(buffers);
+}
+
+Task<Result<void>> TlsStream::send_closure_alert() {
+  if (record_layer_ != nullptr) {
+    constexpr std::array kAlert = {std::byte{SSL3_AL_WARNING}, std::byte{SSL_AD_CLOSE_NOTIFY}};
+    record_layer_->start_alert();
+    co_return co_await write_all(*inner_, kAlert);
+  }
+  EVAC_CO_TRY(check_no_incomplete_write());
+  {
+    const ForkGuard guard;
+    ERR_clear_error();
+    if (SSL_shutdown(session_.get()) < 0) co_return std::unexpected(take_error());
+  }
+  co_return co_await send_output();
+}
+
+Result<void> TlsStream::check_no_incomplete_write() const {
+  if (output_in_flight_.empty()) return {};
+  return make_error(ErrorCode::unavailable, "an earlier TLS write failed or was cancelled");
 }
 
 Task<Result<size_t>> TlsStream::read_with_openssl(std::span<const iovec> buffers) {
@@ -202,9 +223,7 @@ size_t TlsStream::decrypt_input(std::span<const iovec> buffers) {
 }
 
 Task<Result<size_t>> TlsStream::write_with_openssl(std::span<const iovec> buffers) {
-  if (!output_in_flight_.empty()) {
-    co_return make_error(ErrorCode::unavailable, "an earlier TLS write failed or was cancelled");
-  }
+  EVAC_CO_TRY(check_no_incomplete_write());
   const size_t size = EVAC_CO_TRY(encrypt_output(buffers));
   EVAC_CO_TRY(co_await send_output());
   co_return size;

@@ -46,6 +46,7 @@ class TlsStream final : public Stream {
 
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
   Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
+  Task<Result<void>> send_closure_alert() override;
   void pause_read() override { inner_->pause_read(); }
   std::string get_peer_host() const override { return inner_->get_peer_host(); }
   void mark_as_bulk() override { inner_->mark_as_bulk(); }
@@ -66,6 +67,7 @@ class TlsStream final : public Stream {
   Task<Result<size_t>> read_with_openssl(std::span<const iovec> buffers);
   Task<Result<size_t>> write_with_current_list(std::span<const iovec> buffers);
   Task<Result<size_t>> write_with_openssl(std::span<const iovec> buffers);
+  Result<void> check_no_incomplete_write() const;
   size_t decrypt_input(std::span<const iovec> buffers);
   Result<size_t> encrypt_output(std::span<const iovec> buffers);
   Result<void> encrypt_record(std::span<const std::byte> plaintext);
@@ -77,7 +79,8 @@ class TlsStream final : public Stream {
   OpensslPointer<SSL, SSL_free> session_;
   RecordLayer::Options record_options_;
   int secret_count_ = 0;
-  bool has_record_layer_ = false;
+  /// Owned by `inner_`. Null while OpenSSL processes the records.
+  RecordLayer* record_layer_ = nullptr;
   Buffer input_;
   std::span<const std::byte> unread_input_;
   std::string output_;

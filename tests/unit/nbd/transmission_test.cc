@@ -112,10 +112,21 @@ TEST_F(TransmissionTest, RejectsInvalidRequestsAndContinues) {
   EXPECT_TRUE(volume->bytes == std::vector<std::byte>(kVolumeSize));
 }
 
+TEST_F(TransmissionTest, ZeroingThatIsFencedAfterItsFirstPartIsNoRefusal) {
+  start_session();
+  volume->before_request = [](uint64_t offset) -> Task<Result<void>> {
+    if (offset == 0) co_return {};
+    co_return make_error(ErrorCode::fenced, "another session has written");
+  };
+  EXPECT_EQ(get_simple_error(encode_request(Command::write_zeroes, 0, 5 * kMiB, kNoHoleFlag)), EIO);
+  EXPECT_EQ(get_simple_error(encode_request(Command::write_zeroes, 1, 5 * kMiB, kNoHoleFlag)),
+            EPERM);
+}
+
 TEST_F(TransmissionTest, RejectsOnlyUnalignedModificationsOfSharedVolume) {
   start_session({}, true);
   EXPECT_EQ(get_simple_error(encode_request(Command::write, 0, 2) + "ab"), EINVAL);
-  EXPECT_EQ(get_simple_error(encode_request(Command::trim, 512, kBlockSize)), EINVAL);
+  EXPECT_EQ(get_simple_error(encode_request(Command::write_zeroes, 512, kBlockSize)), EINVAL);
   EXPECT_EQ(get_simple_error(encode_request(Command::write_zeroes, kBlockSize, kBlockSize)), 0);
   EXPECT_EQ(exchange_bytes(encode_request(Command::read, 1, 1)).size(), sizeof(SimpleReply) + 1);
 }
