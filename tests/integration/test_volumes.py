@@ -134,9 +134,17 @@ def test_writer_on_another_gateway_fences_the_previous_writer(cluster, event):
     expected = bytearray(os.urandom(8 * MIB))
     old_writer = cluster.connect("volume")
     old_writer.pwrite(bytes(expected), 0)
-    new_writer = cluster.connect("volume", gateway=1)
-    expected[:BLOCK_SIZE] = block = os.urandom(BLOCK_SIZE)
-    new_writer.pwrite(block, 0)
+
+    def take_over(gateway):
+        """A writer is ended only while its gateway is silent."""
+        cluster.pause_processes(f"gateway-{1 - gateway}")
+        writer = cluster.connect("volume", gateway)
+        expected[:BLOCK_SIZE] = block = os.urandom(BLOCK_SIZE)
+        writer.pwrite(block, 0)
+        cluster.resume_processes(f"gateway-{1 - gateway}")
+        return writer
+
+    new_writer = take_over(1)
     if event == "storage_restart":
         cluster.kill_processes(*cluster.list_process_names("storage"))
         cluster.start_all()
@@ -148,9 +156,7 @@ def test_writer_on_another_gateway_fences_the_previous_writer(cluster, event):
             old_writer.pwrite(os.urandom(BLOCK_SIZE), offset)
     assert_contents(new_writer, expected)
 
-    returning_writer = cluster.connect("volume")
-    expected[:BLOCK_SIZE] = block = os.urandom(BLOCK_SIZE)
-    returning_writer.pwrite(block, 0)
+    returning_writer = take_over(0)
     with pytest.raises(nbd.Error):
         new_writer.pwrite(os.urandom(BLOCK_SIZE), 0)
     assert_contents(returning_writer, expected)

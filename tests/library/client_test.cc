@@ -38,7 +38,13 @@ class ClientTest : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override { ASSERT_TRUE(client.create_volume(name, kVolumeSize)); }
   void TearDown() override {
-    const Result<void> result = client.delete_volume(name);
+    const auto deadline = std::chrono::steady_clock::now() + release_timeout;
+    Result<void> result = client.delete_volume(name);
+    while (!result && result.error().status == EVAC_FENCED &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+      result = client.delete_volume(name);
+    }
     EXPECT_TRUE(result) << result.error().message;
   }
 
@@ -52,6 +58,7 @@ class ClientTest : public testing::TestWithParam<bool> {
     }
   }
 
+  std::chrono::seconds release_timeout{0};
   const std::string name = "library-test";
   Client client = open_client(GetParam());
 };
