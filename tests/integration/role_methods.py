@@ -11,16 +11,16 @@ METHODS = {
     )
 }
 VOLUME_METHODS = {
-    "read_block", "write_block", "get_table", "open_volume", "attach_volume", "lookup_extents",
+    "read_block", "write_block", "get_table", "open_volume", "claim_volume", "lookup_extents",
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
-    "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
+    "await_read_start", "cancel_read", "repair_block", "release_volume", "raise_barrier",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
-    "resolve_block", "resolve_extent", "update_host_cache", "list_revoked_serials",
+    "resolve_block", "resolve_extent", "activate_session", "list_revoked_serials",
     "reserve_version", "write_shared_range",
 }
 WRITER_METHODS = {
-    "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
-    "mark_settled", "write_range", "resolve_extent", "update_host_cache",
+    "write_block", "claim_volume", "replace_replica", "offer_entry", "release_volume",
+    "raise_barrier", "write_range", "resolve_extent", "activate_session",
     "reserve_version", "write_shared_range",
 }
 SHARD_METHODS = {

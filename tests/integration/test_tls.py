@@ -243,9 +243,14 @@ def test_controller_checks_volume(tls_cluster):
     connection = connect_controller(tls_cluster, "alice")
     for volume, is_denied in [("own", False), ("other", True)]:
         volume_id = get_volume_id(tls_cluster, volume)
+        # The volume, a token, an activation id, an empty client identity and no hosts.
+        session = [volume_id, 1, 1, 0, 0, 1, "", "", 0]
         for method, fields in {
             "open_volume": [volume],
-            "attach_volume": [volume_id, 1],
+            "activate_session": [*session, 0, False],
+            "claim_volume": [*session, 0, 1, 0, False],
+            "raise_barrier": [*session, 0],
+            "release_volume": [*session, False],
             "lookup_extents": [volume_id, 0, 1, 0],
             "replace_replica": [volume_id, 0, 0, 0, 1, 0, 0],
         }.items():
