@@ -15,7 +15,7 @@ mtype = {
   release_checks_activation, release_ends_activation, release_reports_unknown_write,
   eviction_clears_last_writer, eviction_raises_claim, rebuild_invalidates_tokens,
   successor_claims_once, successor_names_source, barrier_unsettles, adoption_checks_activation,
-  sweep_fences, sweep_all_members, sweep_commits_start_generation
+  sweep_fences, sweep_all_members, sweep_commits_start_generation, sweep_notes_writer
 };
 mtype = { all_properties, stable_cache, no_lost_write, no_evicted_claim, no_released_claim };
 mtype:role = { closed, reader, standby, activated };
@@ -115,6 +115,8 @@ byte delayed_host, delayed_activation, delayed_value;
 /* A duplicate of the latest release, or of the claim before it, can arrive at any time. */
 byte released_activation;
 
+/* The last_claim at the start of the sweep, or 0 if the volume had a writer then. */
+byte sweep_claim;
 byte sweep_generation, guest_host, write_count, minimum_value;
 bool is_sweep_complete, has_unacknowledged_write, has_had_fault;
 
@@ -391,7 +393,8 @@ inline step_controller() {
 
   :: d_step {
        SWEEP && sweep_generation == 0 && settled_generation < generation ->
-       sweep_generation = generation
+       sweep_generation = generation;
+       sweep_claim = (has_writer && HAS_RULE(sweep_notes_writer) -> 0 : last_claim)
      }
   :: d_step {
        sweep_generation > 0 && !is_sweep_complete && stored_version[0] == stored_version[1] &&
@@ -402,9 +405,11 @@ inline step_controller() {
   :: d_step {
        is_sweep_complete ->
        settled_generation =
-           (HAS_RULE(sweep_commits_start_generation) -> sweep_generation : generation);
+           (sweep_claim != last_claim && HAS_RULE(sweep_commits_start_generation) -> sweep_generation
+                                                                                  : generation);
+       REPORT_REACHED(settled_generation > sweep_generation, sweep_beside_opens);
        REPORT_REACHED(settled_generation < generation, overtaken_sweep);
-       sweep_generation = 0; is_sweep_complete = false
+       sweep_generation = 0; sweep_claim = 0; is_sweep_complete = false
      }
   fi
 }

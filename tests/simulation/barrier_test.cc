@@ -123,7 +123,7 @@ TEST_F(BarrierTest, NewLeaderSettlesAVolumeAfterItsMemberIsReplaced) {
   });
 }
 
-TEST_F(BarrierTest, SweepSettlesOnlyTheGenerationOfItsStart) {
+TEST_F(BarrierTest, SweepBesideAWriterSettlesOnlyTheGenerationOfItsStart) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
@@ -136,6 +136,20 @@ TEST_F(BarrierTest, SweepSettlesOnlyTheGenerationOfItsStart) {
     while (get_record().settled_generation < first_generation) co_await sleep_for(1ms);
     EXPECT_EQ(get_record().settled_generation, first_generation);
     while (!get_record().is_settled()) co_await sleep_for(100ms);
+    co_return {};
+  });
+}
+
+TEST_F(BarrierTest, OpensWithoutAWriteDoNotOvertakeTheSweep) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await evict_divergent_writer(gateway));
+    const Generation first_generation = get_record().generation;
+    co_await sleep_for(1s);
+    co_await (co_await connect(gateway, "b"))->close();
+    EXPECT_GT(get_record().generation, first_generation);
+    get_server(entry.current[0]).resume_process();
+    while (get_record().settled_generation < first_generation) co_await sleep_for(1ms);
+    EXPECT_TRUE(get_record().is_settled());
     co_return {};
   });
 }

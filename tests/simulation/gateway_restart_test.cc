@@ -87,6 +87,24 @@ TEST_F(GatewayRestartTest, ReadsBesideASilentMemberStayValidAcrossReconnections)
   });
 }
 
+TEST_F(GatewayRestartTest, ReadOfAReconnectionDecidesItsAbandonedWrite) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    const OpenOptions run = make_run_options();
+    Gateway gateway = start_gateway();
+    Connection host = co_await connect_run(*gateway, run);
+    EVAC_CO_TRY(co_await host->write(0, make_block(1)));
+    EVAC_CO_TRY(co_await write_block(other, entry.current[0], get_record().generation, 7, 2));
+    get_server(entry.current[0]).pause_process();
+    co_await restart_and_reconnect(gateway, host, run);
+    EXPECT_EQ(co_await read_block(host), 1);
+    get_server(entry.current[0]).resume_process();
+    co_await sleep_for(kStartTime);
+    get_server(entry.current[1]).stop_process(StopKind::kill);
+    for (int count = 0; count < 20; ++count) EXPECT_EQ(co_await read_block(host), 1);
+    co_return {};
+  });
+}
+
 TEST_F(GatewayRestartTest, UnsettledVolumeRefusesNoReconnection) {
   run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await evict_writer_and_stop_member(other));

@@ -23,7 +23,7 @@ class VolumeSweeper {
       co_await sleep_for(kSweepInterval);
       for (const auto& [id, volume] : controller_.get_map().get_volumes()) {
         if (needs_sweep(id, volume.generation) && swept_volumes_.insert(id).second) {
-          sweeps_.spawn(sweep_volume(id, volume.generation));
+          sweeps_.spawn(sweep_volume(volume));
         }
       }
     }
@@ -38,7 +38,9 @@ class VolumeSweeper {
   }
 
   /// A rebuild of the map ends the sweep, because it can give the settled extents other members.
-  Task<void> sweep_volume(VolumeId id, Generation generation) {
+  Task<void> sweep_volume(VolumeRecord initial) {
+    const VolumeId id = initial.id;
+    const Generation generation = initial.generation;
     const Revision revision_base = get_revision_base();
     std::vector<bool> is_extent_settled;
     for (Duration delay = kSweepInterval;
@@ -58,7 +60,11 @@ class VolumeSweeper {
             controller_.get_map().get_extent_count(id) != is_extent_settled.size()) {
           return make_error(ErrorCode::conflict, "the extents of volume={} have changed", id);
         }
-        volume.settled_generation = std::max(volume.settled_generation, generation);
+        // Frequent opens would otherwise overtake every sweep.
+        const bool has_had_writer =
+            initial.sessions.writer || volume.sessions.last_claim != initial.sessions.last_claim;
+        volume.settled_generation =
+            std::max(volume.settled_generation, has_had_writer ? generation : volume.generation);
         return {};
       };
       if (std::ranges::count(is_extent_settled, false) == 0 &&
