@@ -11,8 +11,9 @@ mtype = {
   no_rule,
   token_is_identity, token_limit, activation_raises_generation, reconnection_activates,
   ended_writer_unsettles, refused_open_raises_claim, claim_before_send, claim_checks_activation,
-  session_read_is_decided, session_read_fences, unknown_write_needs_barrier,
-  release_checks_activation, release_ends_activation, release_reports_unknown_write,
+  claim_adopts_generation, session_read_is_decided, session_read_fences,
+  unknown_write_needs_barrier, release_checks_activation, release_ends_activation,
+  release_reports_unknown_write,
   eviction_clears_last_writer, eviction_raises_claim, rebuild_invalidates_tokens,
   successor_claims_once, successor_names_source, barrier_unsettles, adoption_checks_activation,
   sweep_fences, sweep_all_members, sweep_commits_start_generation, sweep_notes_writer
@@ -280,6 +281,7 @@ inline step_host(h) {
        pending_value[h] > 0 && role[h] == activated && !has_claim[h] && IS_ELIGIBLE(h) &&
            own_activation[h] == activation ->
        WHEN(HAS_RULE(claim_before_send), commit_host_claim(h));
+       WHEN(HAS_RULE(claim_adopts_generation), adopt_generation(h));
        has_claim[h] = true
      }
   :: d_step {
@@ -312,7 +314,7 @@ inline step_host(h) {
        (has_unknown_write[h] || FOREIGN_BARRIER) && role[h] == activated && CAN_COMMIT &&
            own_activation[h] == activation &&
            own_generation[h] == generation ->
-       RAISE_GENERATION(!HAS_RULE(barrier_unsettles))
+       RAISE_GENERATION(!has_writer || !HAS_RULE(barrier_unsettles))
      }
   /* A pending write is then sent again, under a new version. */
   :: d_step {
