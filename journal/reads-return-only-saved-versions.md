@@ -59,7 +59,7 @@ repair needs. Refusing the acceptance would leave promises that prevent finality
 
 ## What failed
 
-**256 queued reads of four blocks that are being written, while the client misses one member** (simulated; under 100 ms before, and still open):
+**256 queued reads of four blocks that are being written, while the client misses one member** (simulated; under 100 ms before):
 
 | Change, cumulative | Longest read (ms) |
 |---|---|
@@ -69,7 +69,29 @@ repair needs. Refusing the acceptance would leave promises that prevent finality
 | A lock only for ballots | 335 to 354 |
 | Members that did not respond to the read are asked last | 271 to 302 |
 | A hedge after two read delays instead of 250 ms (reverted) | 328 to 919 |
+| **Concurrent reads of a block share one resolution** | Under 100 |
 
-The cause is not traced. Each resolution fetches the block, so the next attempt should confirm the client's version without data.
+Each of the 256 reads had its own resolution, and each resolution read the whole block from a disk. All six earlier changes made one resolution
+cheaper, and none made them fewer. A read may use any resolution that starts after the read itself, so sharing needs no new safety rule.
+Confirming the client's own version without data would have needed one.
+
+**Ballots of different members overtook each other** (seed 117, hard disks). Each client asked its least loaded member, and the lock that serializes
+ballots is per member. A read that arrived during a ballot saw an unstable version, and started the next ballot on another member. One block got more than 15
+ballots in 2.2 s, each a data write on three disks; one read took 2.9 s, and a write of another volume on those disks exceeded its timeout of 0.3 s.
+The failure named the shared volume, so reserved versions were the first, wrong suspect. Three changes:
+
+- All clients prefer the first usable member of `current`.
+- The version query of a resolution waits for a ballot that is being stored, and then finds it decided.
+- A holder of the contents stores the ballot with `change_version`, which writes only a journal record.
 
 **Servers knew their peers' addresses only after a move or a restart,** so a resolution needed a controller. A shard now looks up the members of all its extents.
+
+## The limit of short sets
+
+A value that a short set has saved is on two disks. It survives the loss of either, so it holds within the promises, which allow one lost or rolled-back server,
+even though another is absent. It disappears only if all three members fail at overlapping times: the third is absent without a substitute, and both
+others are lost before it has caught up. Only an unacknowledged write is affected.
+
+Waiting would avoid it in two ways, and both are worse. Without short sets, a cluster of three servers could not read a shared or unsettled volume while one is down.
+Refusing to repair from the third member would give up the extent's acknowledged writes, which that member holds, to protect an unacknowledged one.
+It is therefore a stated limit in `docs/promises.md`.

@@ -51,10 +51,22 @@ its version is sent before later ones reserve theirs.
 The controller compared a fence's version with its wall clock. The disk that asks for the fence now measures, on its monotonic clock, how long it has known the
 trim. Without pressure from trim records, a shared extent gets no floor at all, because only a floor makes a delayed write fail.
 
-**Still open ([history-6](history-6-fence-fails-shared-write.md)).** Under that pressure, a write to a hole whose requests went unanswered until a floor
-overtook it gets `EIO`. The floor has erased whether the write was read and then trimmed, or never arrived. The first case forbids a repetition and the second
-an acknowledgement. Keeping the trimmed ranges in memory would narrow this, but not across restarts, and never reclaiming them lets scattered
-trims fill the index. A write that every replica has refused is now repeated even on a hole.
+**Overtaken writes ([history-6](history-6-fence-fails-shared-write.md)).** Under that pressure, a write to a hole whose requests went unanswered until a floor
+overtook it got `EIO`. The floor has erased whether the write was read and then trimmed, or never arrived. The first case forbids a repetition and the second
+an acknowledgement, so the client needs a witness.
+
+| Option | Result |
+|---|---|
+| Keep the trimmed ranges in memory | Grows with the trims, which is the pressure that the floor relieves. |
+| No floor above an outstanding reservation | One dead client stops reclamation for ever. |
+| Remember the versions that were stored | Grows with the writes, and a wrong "stored" would lose a write. |
+| **Remember the granted versions that no write has used** | Chosen. It grows only with the writes in flight, and forgetting one only costs the repetition. |
+
+The client trusts only members that had granted the version before it sent the write. Another one can get the write first and the reservation afterwards.
+
+What remains is a limit: the write has arrived and its block was trimmed, or a member has restarted or left. Deciding every such case needs one durable
+record for each write until its client confirms the response. A client can stay cut off for any time, so those records are either unbounded or expire,
+and a write whose record has expired has an unknown outcome again. Waiting does not help, because no later event restores the information.
 
 ## Figures
 
@@ -67,5 +79,7 @@ Measured once each through a gateway, with three servers on tmpfs, on a loaded m
 | Trim of the whole volume, in requests of 2 GiB | 1.6 s | 2.2 s |
 | `nbdinfo --map` after that trim | 0.6 s | 20.7 s |
 
-The second row is a regression: a version table expands a range record into one entry for each block. Tables that carry ranges would end it.
+The second row was a regression: a version table expanded a range record into one entry for each block. Block status now asks for tables that carry
+ranges, and evaluates one quorum for each segment between their bounds. Three runs each on a loaded machine then took 0.60 to 0.63 s, against 24 to 29 s before
+and 0.37 to 0.58 s for 0.3. Synchronizations still list each block.
 The same runs timed writes of one and of two alternating gateways, but their medians of 0.7 to 1.9 ms showed only the machine's load.

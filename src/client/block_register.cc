@@ -114,7 +114,13 @@ Task<Result<void>> BlockRegister::resolve_missing_blocks(const BlockOperation& r
                                  .elapsed = read.elapsed,
                                  .timeout_start = read.timeout_start,
                                  .failed_members = read.failed_members};
-        contents[position] = EVAC_CO_TRY(co_await retry_resolution(operation)).block;
+        const auto resolve = [&]() -> Task<Result<Block>> {
+          co_return EVAC_CO_TRY(co_await retry_resolution(operation)).block;
+        };
+        contents[position] = EVAC_CO_TRY(co_await merger_.resolve_block(
+            {get_block_number({read.extent.index, read.index}, position), read.generation},
+            read.sequence_number, get_now() + context_.resolution_timing.minimum_hedge_delay,
+            resolve));
         co_return {};
       });
 }

@@ -3,6 +3,7 @@
 #include "client/hole_query.h"
 #include "client/operation_retrier.h"
 #include "client/read_ahead.h"
+#include "client/resolution_merger.h"
 #include "client/write_outcome.h"
 #include "protocol/range_messages.h"
 #include "protocol/resolution_messages.h"
@@ -89,6 +90,7 @@ class BlockRegister {
   uint64_t last_sequence_number_ = 0;
   /// The operations up to this number closely follow a doubtful read, and expect to be one too.
   uint64_t last_doubtful_sequence_number_ = 0;
+  ResolutionMerger merger_{last_sequence_number_};
 };
 
 }  // namespace evac

@@ -16,9 +16,6 @@ struct HoleMap {
   bool has_all_answers = false;
   /// A replica knows a higher generation than that of the request.
   bool is_fenced = false;
-  /// For each block, its highest version if that is of a write, is final, and is on all of the
-  /// write set.
-  std::vector<std::optional<Version>> saved_versions;
   /// StoreUsage::is_index_filling of any replica that answered.
   bool is_index_filling = false;
 };

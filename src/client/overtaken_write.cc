@@ -26,6 +26,14 @@ OvertakenBlock classify_overtaken_block(const TableSet& tables, const ExtentEntr
              : OvertakenBlock::unknown;
 }
 
+/// True if every possible holder reports that the write has never reached it.
+bool is_undelivered(const TableSet& tables, const OvertakenWrite& write) {
+  return write.possible_holders && std::ranges::all_of(*write.possible_holders, [&](DiskId disk) {
+           const auto table = tables.get_tables().find(disk);
+           return table != tables.get_tables().end() && table->second.response.is_version_unused;
+         });
+}
+
 /// Returns nothing if the outcome of a block is unknown.
 std::optional<std::vector<ExtentRange>> list_discarded_ranges(const TableSet& tables,
                                                               const ExtentEntry& entry,
@@ -37,6 +45,7 @@ std::optional<std::vector<ExtentRange>> list_discarded_ranges(const TableSet& ta
   for (const auto& [disk, table] : tables.get_tables()) {
     if (table.response.has_write_below_fence) return std::nullopt;
   }
+  if (is_undelivered(tables, write)) return std::vector{write.range};
   std::vector<ExtentRange> ranges;
   const uint32_t end_index = write.range.first_index + write.range.block_count;
   for (uint32_t index = write.range.first_index; index < end_index; ++index) {
@@ -64,9 +73,10 @@ Task<Result<std::vector<ExtentRange>>> find_discarded_ranges(OperationRetrier& r
   using Ranges = std::optional<std::vector<ExtentRange>>;
   const auto attempt_query = [&](ReplicaRound& round) -> Task<Result<Ranges>> {
     TableSet tables;
-    tables.request_tables(
-        round, round.get_entry().get_members(),
-        {.first_index = write.range.first_index, .block_count = write.range.block_count});
+    tables.request_tables(round, round.get_entry().get_members(),
+                          {.first_index = write.range.first_index,
+                           .block_count = write.range.block_count,
+                           .queried_version = write.version});
     const TimePoint response_deadline = get_now() + kCompletionTimeout;
     while (!round.get_pending_disks().empty() && !round.get_redirect() &&
            co_await round.wait_for_progress(response_deadline)) {

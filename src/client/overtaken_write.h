@@ -9,6 +9,8 @@ struct OvertakenWrite {
   ExtentRange range;
   Version version;
   bool is_trim = false;
+  /// The disks that can have admitted it. Absent unless all of them had granted `version` before.
+  std::optional<DiskList> possible_holders;
 };
 
 Error make_overtaken_error(ExtentId extent, Version version);

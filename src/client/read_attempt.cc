@@ -282,27 +282,4 @@ void ReadAttempt::request_confirmations() {
   }
 }
 
-void request_higher_versions(ReplicaRound& round, Generation generation, Quorum& quorum,
-                             Block& block) {
-  // A later writer's version stays above this writer's, so it must not become a base.
-  const auto is_higher = [&block, generation](Version version) {
-    return version > block.version && Generation{version.major} <= generation;
-  };
-  for (const DiskId disk : round.get_entry().get_members()) {
-    const auto accept_block = [&quorum, &block, disk, is_higher](ReadBlockRequest::Response& read) {
-      quorum.record_answer(make_answer(disk, read.status));
-      if (read.has_content && read.block.index == block.index && is_higher(read.block.version) &&
-          is_intact(read.block)) {
-        block = std::move(read.block);
-      }
-    };
-    const uint32_t index = block.index;
-    round.send(disk, ReadBlockRequest{.index = index, .is_version_only = true},
-               [&round, disk, index, is_higher, accept_block](ReadBlockRequest::Response& read) {
-                 if (!is_higher(read.block.version)) return accept_block(read);
-                 round.send(disk, ReadBlockRequest{.index = index}, accept_block);
-               });
-  }
-}
-
 }  // namespace evac

@@ -86,10 +86,4 @@ class ReadAttempt {
   std::optional<ReadTie> tie_;
 };
 
-/// Asks every member for its version of `block`, and replaces `block` with each higher, readable
-/// one of at most `generation`. `quorum` gets a member's answer once nothing is left to fetch from
-/// it. The round must not deliver responses after `quorum` or `block` is destroyed.
-void request_higher_versions(ReplicaRound& round, Generation generation, Quorum& quorum,
-                             Block& block);
-
 }  // namespace evac

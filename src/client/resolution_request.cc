@@ -8,10 +8,12 @@ Task<Result<ResolveBlockRequest::Response>> request_resolution(ReplicaRound& rou
                                                                DiskList unresponsive_disks) {
   std::optional<ResolveBlockRequest::Response> resolution;
   const ReplicaSet& current = round.get_entry().current;
-  DiskList ranking = context.selector.rank_disks({current.begin(), current.end()});
-  for (const DiskId disk : unresponsive_disks) {
-    std::ranges::fill(std::ranges::remove(ranking, disk), disk);
-  }
+  // All clients prefer the same member, because the ballots of two members overtake each other.
+  DiskList ranking(current.begin(), current.end());
+  std::ranges::sort(ranking, {}, [&](DiskId disk) {
+    return std::tuple(contains_disk(unresponsive_disks, disk), !context.selector.is_usable(disk),
+                      std::ranges::find(current, disk) - current.begin());
+  });
   const Duration hedge_delay = std::max(context.resolution_timing.minimum_hedge_delay,
                                         8 * context.selector.get_hedge_delay());
   for (const DiskId disk : ranking) {

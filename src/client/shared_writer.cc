@@ -1,6 +1,5 @@
 #include "client/shared_writer.h"
 
-#include "client/overtaken_write.h"
 #include "client/range_request.h"
 #include "client/write_outcome.h"
 
@@ -40,27 +39,35 @@ void SharedWriter::record_fence() {
 }
 
 Task<Result<void>> SharedWriter::execute_write(Write write, const WriteGate& gate) {
-  const Version version = EVAC_CO_TRY(co_await reserve_version(write));
+  const ReservedVersion reserved = EVAC_CO_TRY(co_await reserve_version(write));
   // A version reserved after the connection has closed can exceed that of its client's later write.
   if (gate) co_await gate();
   EVAC_CO_TRY(status_);
   Responses responses;
-  Result<void> result = co_await send_write(write, version, responses);
+  Result<void> result = co_await send_write(write, reserved.version, responses);
   if (responses.is_fenced) record_fence();
   if (result) co_return result;
   if (responses.is_fenced) {
     result = status_;
   } else if (responses.is_overtaken && ++write.overtaken_count < kMaximumOvertakenCount) {
-    Task<Result<void>> repetition = responses.can_be_stored
-                                        ? complete_overtaken_write(write, version, gate)
+    OvertakenWrite overtaken{write.range, reserved.version, write.data.empty()};
+    // Another disk can get the reservation after the write, and would then report it as unused.
+    if (std::ranges::all_of(responses.possible_holders, [&](DiskId disk) {
+          return contains_disk(reserved.granting_disks, disk);
+        })) {
+      overtaken.possible_holders = responses.possible_holders;
+    }
+    Task<Result<void>> repetition = responses.can_be_stored()
+                                        ? complete_overtaken_write(write, overtaken, gate)
                                         : execute_write(write, gate);
     result = co_await repetition;
   }
-  if (is_refusal(result) && responses.can_be_stored) co_return make_unknown_outcome(result.error());
+  if (is_refusal(result) && responses.can_be_stored())
+    co_return make_unknown_outcome(result.error());
   co_return result;
 }
 
-Task<Result<Version>> SharedWriter::reserve_version(const Write& write) {
+Task<Result<ReservedVersion>> SharedWriter::reserve_version(const Write& write) {
   const TimePoint deadline =
       get_now() + std::min(blocks_.get_io_timeout() / 2, kReclamationTimeout);
   while (true) {
@@ -72,7 +79,7 @@ Task<Result<Version>> SharedWriter::reserve_version(const Write& write) {
     EVAC_CO_TRY(status_);
     // Unlike data, trims of holes can add any number of records to an index.
     if (!write.data.empty() || !reserved.is_index_filling || get_now() >= deadline) {
-      co_return reserved.version;
+      co_return reserved;
     }
     co_await sleep_for(kReclamationPollInterval);
   }
@@ -99,14 +106,15 @@ Task<Result<void>> SharedWriter::attempt_write(BlockOperation& operation, Replic
   using enum SharedWriteResult;
   OperationRetrier& retrier = blocks_.get_retrier();
   Quorum quorum(round.get_entry());
-  size_t refusal_count = 0;
-  const DiskList recipients = retrier.choose_recipients(operation, round.get_entry());
-  for (const DiskId disk : recipients) {
+  DiskList refusing_disks;
+  for (const DiskId disk : retrier.choose_recipients(operation, round.get_entry())) {
     round.send(disk, request, [&, disk](const SharedWriteRequest::Response& response) {
       blocks_.get_selector().record_status(disk, response.status);
-      const bool is_refused = response.result == fenced || response.result == overtaken;
-      refusal_count += is_refused ? 1 : 0;
-      responses.can_be_stored |= !is_refused;
+      if (response.result == fenced || response.result == overtaken) {
+        refusing_disks.push_back(disk);
+      } else {
+        responses.add_possible_holder(disk);
+      }
       if (response.result == stored) {
         quorum.record_answer(make_answer(disk, response.status, request.version));
       } else if (response.result == overtaken) {
@@ -122,22 +130,25 @@ Task<Result<void>> SharedWriter::attempt_write(BlockOperation& operation, Replic
       co_await retrier.wait_for_write_set(operation, round, quorum, request.version);
   const std::optional<ReplicaStatus>& redirect = round.get_redirect();
   const bool is_version_refused =
-      refusal_count > 0 || (redirect && redirect->newer_entry &&
-                            redirect->newer_entry->fence.version >= request.version);
+      !refusing_disks.empty() || (redirect && redirect->newer_entry &&
+                                  redirect->newer_entry->fence.version >= request.version);
   const TimePoint deadline = get_now() + kSharedRefusalTimeout;
-  while (is_version_refused && !responses.can_be_stored && !round.get_pending_disks().empty() &&
-         co_await round.wait_for_progress(deadline)) {
+  while (is_version_refused && !(responses.is_fenced && responses.can_be_stored()) &&
+         !round.get_pending_disks().empty() && co_await round.wait_for_progress(deadline)) {
   }
   // A redirect is a refusal too.
-  responses.can_be_stored |=
-      !round.get_pending_disks().empty() || round.get_failures().size() > refusal_count;
+  for (const DiskId disk : round.get_pending_disks()) responses.add_possible_holder(disk);
+  for (const ReplicaRound::Failure& failure : round.get_failures()) {
+    if (!contains_disk(refusing_disks, failure.disk)) responses.add_possible_holder(failure.disk);
+  }
   co_return result;
 }
 
-Task<Result<void>> SharedWriter::complete_overtaken_write(const Write& write, Version version,
+Task<Result<void>> SharedWriter::complete_overtaken_write(const Write& write,
+                                                          OvertakenWrite overtaken,
                                                           const WriteGate& gate) {
   const std::vector<ExtentRange> ranges = EVAC_CO_TRY(co_await find_discarded_ranges(
-      blocks_.get_retrier(), start_operation(write), {write.range, version, write.data.empty()}));
+      blocks_.get_retrier(), start_operation(write), std::move(overtaken)));
   co_return co_await run_concurrently(ranges.size(), kMaximumRangeBlocks, [&](size_t index) {
     Write part = write;
     part.range = ranges[index];

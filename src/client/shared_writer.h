@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/block_register.h"
+#include "client/overtaken_write.h"
 #include "client/version_reserver.h"
 #include "client/volume.h"
 
@@ -34,20 +35,25 @@ class SharedWriter {
 
   /// What the replicas have responded to all attempts of one version.
   struct Responses {
+    bool can_be_stored() const { return !possible_holders.empty(); }
+    void add_possible_holder(DiskId disk) {
+      if (!contains_disk(possible_holders, disk)) possible_holders.push_back(disk);
+    }
+
     bool is_fenced = false;
     bool is_overtaken = false;
-    /// False if every request was refused.
-    bool can_be_stored = false;
+    /// The disks that have not refused every request.
+    DiskList possible_holders;
   };
 
   BlockOperation start_operation(const Write& write) const;
   Task<Result<void>> execute_write(Write write, const WriteGate& gate);
-  Task<Result<Version>> reserve_version(const Write& write);
+  Task<Result<ReservedVersion>> reserve_version(const Write& write);
   Task<Result<void>> send_write(const Write& write, Version version, Responses& responses);
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
                                    const SharedWriteRequest& request, Responses& responses);
   /// Repeats, under new versions, the parts of `write` that a write fence has discarded.
-  Task<Result<void>> complete_overtaken_write(const Write& write, Version version,
+  Task<Result<void>> complete_overtaken_write(const Write& write, OvertakenWrite overtaken,
                                               const WriteGate& gate);
   /// Fences the writer, because a replica knows a higher generation.
   void record_fence();

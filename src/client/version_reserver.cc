@@ -23,8 +23,9 @@ Task<Result<ReservedVersion>> VersionReserver::attempt_reservation(BlockOperatio
       EVAC_CO_TRY(co_await request_version(operation, round, {.version = proposal}));
   if (response.version == proposal) co_return response;
   highest_version_ = std::max(highest_version_, response.version);
-  co_return co_await request_version(operation, round,
-                                     {.version = response.version, .is_confirmation = true});
+  co_return co_await request_version(
+      operation, round,
+      {.version = response.version, .is_confirmation = true, .replaced_proposal = proposal});
 }
 
 Task<Result<ReservedVersion>> VersionReserver::request_version(BlockOperation& operation,
@@ -47,6 +48,7 @@ Task<Result<ReservedVersion>> VersionReserver::request_version(BlockOperation& o
   }
   EVAC_CO_TRY(
       co_await retrier_.wait_for_write_set(operation, round, responses->quorum, request.version));
+  responses->highest.granting_disks = round.get_entry().get_write_set();
   co_return responses->highest;
 }
 

@@ -12,6 +12,8 @@ struct ReservedVersion {
   Generation generation = Generation::none;
   /// StoreUsage::is_index_filling of any replica.
   bool is_index_filling = false;
+  /// These have granted the version before its write was sent.
+  ReplicaSet granting_disks{};
 };
 
 /// Reserves the versions of one client's writes to a shared volume; see docs/shared-volumes.md.

@@ -76,6 +76,20 @@ struct BlockInfo {
   BlockState state = BlockState::zero;
 };
 
+/// The blocks in [first_index, end_index), which one trim record has set to zeros.
+struct ZeroRange {
+  uint32_t first_index = 0;
+  uint32_t end_index = 0;
+  Version version;
+};
+
+/// A version table whose size does not grow with the length of a trim.
+struct RangeTable {
+  /// In ascending order, like `zero_ranges`. No block is in both.
+  std::vector<BlockInfo> blocks;
+  std::vector<ZeroRange> zero_ranges;
+};
+
 struct ExtentSummary {
   static constexpr size_t kPositionalFieldCount = 3;
 

@@ -43,7 +43,8 @@ Error ReplicaRound::describe_failure() const {
   for (const Failure& failure : failures_) {
     message += fmt::format("; {}: {}", failure.disk, failure.error.message);
   }
-  if (failures_.empty()) message += ": too few verified replicas answered";
+  for (const DiskId disk : pending_) message += fmt::format("; {}: no response", disk);
+  if (failures_.empty() && pending_.empty()) message += ": too few verified replicas answered";
   return {ErrorCode::unavailable, message};
 }
 

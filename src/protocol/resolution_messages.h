@@ -16,14 +16,10 @@ struct ResolveBlockRequest {
     Version source_version;
     /// If `source_version` is of a lower generation, no write of one can replace the contents.
     Generation generation = Generation::none;
-    /// The request has `prefers_highest_version`, and every member could store that.
-    bool is_highest_version = false;
   };
 
   ReplicaHeader header;
   uint32_t index = 0;
-  /// An unfinished write of the present generation is completed, even if only one member holds it.
-  bool prefers_highest_version = false;
   /// Another member could not resolve the block.
   bool has_failed_elsewhere = false;
 };
@@ -72,8 +68,6 @@ struct AcceptBlockRequest {
   Block block;
   /// A replica that holds this version has the contents of `block` already.
   Version source_version;
-  /// A read can proceed without this write, so it gets only the space of a client.
-  bool is_optional = false;
   /// Restores the contents of the version that the replica stores, also if that is fenced.
   bool is_restoration = false;
 };

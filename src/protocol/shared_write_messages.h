@@ -22,6 +22,8 @@ struct ReserveVersionRequest {
   Version version;
   /// `version` is a counteroffer, which the replica grants even below its reservation.
   bool is_confirmation = false;
+  /// The proposal that the counteroffer replaces, and that no write of the sender will have.
+  Version replaced_proposal;
 };
 
 enum class SharedWriteResult : uint8_t {

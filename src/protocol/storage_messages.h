@@ -169,6 +169,10 @@ struct GetTableRequest {
     bool has_incomplete_fenced_write = true;
     /// In ascending order, the blocks of the extent with a promise above their version.
     std::vector<uint32_t> promised_indices;
+    /// With `accepts_ranges`, the blocks that `blocks` omits; see RangeTable.
+    std::vector<ZeroRange> zero_ranges;
+    /// The replica has reserved `queried_version`, and has admitted no write with it.
+    bool is_version_unused = false;
   };
 
   ReplicaHeader header;
@@ -179,6 +183,10 @@ struct GetTableRequest {
   Revision peer_start_revision = Revision::none;
   /// The answer does not wait for the admitted writes, so it serves only to estimate a size.
   bool is_estimate = false;
+  /// The sender needs neither an element for each trimmed block nor the order on the disk.
+  bool accepts_ranges = false;
+  /// A reserved version of a shared volume.
+  Version queried_version;
 };
 
 /// Starts or continues the synchronization of a replica from its peers. It answers within

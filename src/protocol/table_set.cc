@@ -21,9 +21,17 @@ std::vector<uint32_t> merge_indices(const std::vector<uint32_t>& first,
 }  // namespace
 
 BlockInfo TableSet::Table::get_block(uint32_t index) const {
-  const auto found = positions.find(index);
-  return found != positions.end() ? response.blocks[found->second]
-                                  : BlockInfo{index, response.summary.version_floor};
+  return find_record(index).value_or(BlockInfo{index, response.summary.version_floor});
+}
+
+std::optional<BlockInfo> TableSet::Table::find_record(uint32_t index) const {
+  if (const auto found = positions.find(index); found != positions.end()) {
+    return response.blocks[found->second];
+  }
+  const auto range =
+      std::ranges::upper_bound(response.zero_ranges, index, {}, &ZeroRange::end_index);
+  if (range == response.zero_ranges.end() || range->first_index > index) return std::nullopt;
+  return BlockInfo{index, range->version};
 }
 
 void TableSet::request_tables(ReplicaRound& round, const DiskList& disks,

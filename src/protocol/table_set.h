@@ -13,6 +13,7 @@ class TableSet {
   struct Table {
     /// Returns the state of a block, which is zeros at the floor if the table does not list it.
     BlockInfo get_block(uint32_t index) const;
+    std::optional<BlockInfo> find_record(uint32_t index) const;
 
     GetTableRequest::Response response;
     /// Maps a block index to its position in `response.blocks`.

@@ -6,7 +6,7 @@ import pytest
 from harness.cluster import BLOCK_SIZE
 from conftest import open_cluster
 from role_methods import METHODS
-from rpc_connection import INVALID_ARGUMENT, SUCCESS
+from rpc_connection import INVALID_ARGUMENT, PERMISSION_DENIED, SUCCESS
 from test_tls import UINT64_MAX, connect_replica, make_uri
 
 DATA = b"N" * BLOCK_SIZE
@@ -33,13 +33,14 @@ def test_fenced_host_neither_writes_nor_fences_the_owner(tls_cluster):
     assert connection.call(METHODS["read_block"], *header, 0, False, 0, 4096) == SUCCESS
     # A generation is a map revision, so one of these is that of the owner.
     revisions = range(tls_cluster.run_json("status")["revision"] + 1)
-    requests = [(revision, revision, False) for revision in revisions]
-    requests += [(0, UINT64_MAX, False), (0, UINT64_MAX, True), (UINT64_MAX, UINT64_MAX, False)]
-    for generation, major, is_write_back in requests:
+    requests = [(revision, revision) for revision in revisions]
+    requests += [(0, UINT64_MAX), (UINT64_MAX, UINT64_MAX)]
+    for generation, major in requests:
         zero_block = (0, major, 2**32, 0, 0)
-        status = connection.call(
-            METHODS["write_block"], *header[:-1], generation, *zero_block, is_write_back
-        )
-        assert status not in (SUCCESS, INVALID_ARGUMENT), (generation, major, is_write_back)
+        status = connection.call(METHODS["write_block"], *header[:-1], generation, *zero_block)
+        assert status not in (SUCCESS, INVALID_ARGUMENT), (generation, major)
+    # Only storage servers write a version back.
+    status = connection.call(METHODS["accept_block"], *header, 0, UINT64_MAX, 2**32, 0, 0)
+    assert status == PERMISSION_DENIED
     assert owner.pread(BLOCK_SIZE, 0) == DATA
     owner.pwrite(DATA, 0)

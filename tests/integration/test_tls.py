@@ -16,6 +16,7 @@ from conftest import open_cluster
 from recorded_load import record_load
 from role_methods import METHODS, PERMITTED_METHODS, SCORER_METHODS
 from rpc_connection import (
+    FENCED,
     INVALID_ARGUMENT,
     PERMISSION_DENIED,
     RETRY,
@@ -191,13 +192,15 @@ def test_roles_call_only_their_methods(tls_cluster, server, identity):
 
 @pytest.mark.parametrize("volume, expected", [("new", SUCCESS), ("denied", PERMISSION_DENIED)])
 def test_storage_server_checks_volume(tls_cluster, volume, expected):
-    # A write-back below the version of an owner's write would be refused for that reason.
     tls_cluster.create_volume(volume, "1MiB")
     connection, header = connect_replica(tls_cluster, volume, "alice")
     assert connection.call(METHODS["read_block"], *header, 0, False, 0, 4096) == expected
     assert connection.call(METHODS["get_table"], *header, 0, 16, 0) == expected
+    assert connection.call(METHODS["resolve_block"], *header, 0, False) == expected
+    # The check of the volume precedes that of the writer's generation.
     zero_block = (0, 0, 1, 0, 0)
-    assert connection.call(METHODS["write_block"], *header, *zero_block, True) == expected
+    status = connection.call(METHODS["write_block"], *header, *zero_block)
+    assert status == (FENCED if expected == SUCCESS else expected)
     tls_cluster.run("volume", "delete", volume, "--purge")
 
 
@@ -234,7 +237,7 @@ def test_refused_request_does_not_fence_the_writer(tls_cluster):
     writer.pwrite(SECRET, 0)
     connection, header = connect_replica(tls_cluster, "other", "alice")
     zero_block = (0, UINT64_MAX, 1, 0, 0)
-    status = connection.call(METHODS["write_block"], *header[:-1], UINT64_MAX, *zero_block, False)
+    status = connection.call(METHODS["write_block"], *header[:-1], UINT64_MAX, *zero_block)
     assert status == PERMISSION_DENIED
     writer.pwrite(SECRET, 0)
 

@@ -131,9 +131,7 @@ TEST_P(ClientPartitionTest, BoundsReadStallsOfADeepQueueOnOneExtent) {
   });
   EXPECT_EQ(reads.failed_count + writes.failed_count, 0);
   EXPECT_GT(count_changed_extents(), 0);
-  // Every block has a write that waits for the unreachable member, so every read is doubtful.
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(reads.longest_latency, 100ms));
-  EXPECT_LT(reads.longest_latency, 500ms);
+  EXPECT_LT(reads.longest_latency, 100ms);
 }
 
 TEST_P(ClientPartitionTest, ReplacesNoReplicaWhenAllServersAreUnreachable) {

@@ -185,6 +185,40 @@ TEST_F(DoubtfulReadTest, ReadOnlyReaderDecidesAFencedBlockOnceOnTheWholeWriteSet
   });
 }
 
+TEST_F(DoubtfulReadTest, BallotWritesNoDataOnTheHoldersOfItsContents) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await abandon_write(gateway));
+    stop_controllers();
+    const Generation generation{std::to_underlying(get_record().generation) + 1};
+    const std::set<uint64_t> pages = find_pages(get_third(), kAcknowledgedValue);
+    const auto resolution =
+        EVAC_CO_TRY(co_await call_replica(other, get_third(), generation, ResolveBlockRequest{}));
+    EXPECT_TRUE(is_ballot(resolution.block.version));
+    EXPECT_EQ(find_pages(get_third(), kAcknowledgedValue), pages);
+    co_return co_await expect_saved(gateway, kAcknowledgedValue);
+  });
+}
+
+TEST_F(DoubtfulReadTest, ConcurrentResolutionAdoptsTheBallotThatIsBeingStored) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await abandon_write(gateway));
+    stop_controllers();
+    for (const DiskId disk : entry.current)
+      cluster.inject_faults(get_slot(disk), {.latency = 30ms});
+    const Generation generation{std::to_underlying(get_record().generation) + 1};
+    std::set<Version> ballots;
+    EVAC_CO_TRY(co_await run_concurrently(2, 2, [&](size_t index) -> Task<Result<void>> {
+      co_await sleep_for(index * 60ms);
+      ballots.insert(EVAC_CO_TRY(co_await call_replica(other, entry.current[1 + index], generation,
+                                                       ResolveBlockRequest{}))
+                         .block.version);
+      co_return {};
+    }));
+    EXPECT_EQ(ballots.size(), 1);
+    co_return {};
+  });
+}
+
 TEST_F(DoubtfulReadTest, ResolvedExtentAcceptsNoBallotThatWasPromisedBefore) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await resolve_extent(gateway));

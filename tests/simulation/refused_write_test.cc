@@ -216,6 +216,8 @@ TEST_F(RefusedWriteTest, WriteToASharedVolumeAfterTheFenceIsNotSentToALaggingSer
     co_await sleep_for(700ms);
     co_await fence_volume(gateway);
     EXPECT_THAT(co_await get_refusal(writer), testing::HasSubstr("refused"));
+    const auto stored = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0]));
+    EXPECT_EQ(stored.block.data.get_span().back(), std::byte{1});
     get_server(entry.current[1]).stop_process(StopKind::kill);
     // The reads need the lagging server in a new write set.
     for (const Machine& controller : cluster.get_controllers()) {

@@ -4,7 +4,6 @@
 #include "protocol/range_messages.h"
 #include "protocol/shared_write_messages.h"
 #include "simulation/scripted_extent.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::shared_write_order_test {
 namespace {
@@ -332,12 +331,22 @@ TEST_P(OvertakenWriteTest, IsRepeatedIfItsBlockHasALowerVersion) {
 
 INSTANTIATE_TEST_SUITE_P(Trim, OvertakenWriteTest, testing::Bool());
 
-TEST_F(SharedFloorTest, DoesNotRepeatOvertakenWriteThatATrimCanHaveFollowed) {
+TEST_F(SharedFloorTest, DoesNotRepeatOvertakenWriteThatWasReadAndTrimmed) {
   const auto script = [&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
     const Result<void> result = co_await interrupt_write(false, true, [&]() -> Task<Result<void>> {
+      // Only the responses are lost.
+      for (const std::string& host : list_hosts()) {
+        fabric.block_link(host, "writer");
+        fabric.unblock_link("writer", host);
+      }
+      co_await sleep_for(100ms);
+      for (const std::string& host : list_hosts()) fabric.block_link("writer", host);
+      const auto blocks = EVAC_CO_TRY(co_await volume.read(kBlockSize, kBlockSize));
+      EXPECT_EQ(blocks.at(0).get_span().back(), std::byte{3});
       EVAC_CO_TRY(co_await volume.write_zeroes(kBlockSize, kBlockSize));
       EVAC_CO_TRY(co_await create_trim_pressure(volume));
       co_await sleep_for(kOutageDuration);
+      for (const std::string& host : list_hosts()) fabric.unblock_link(host, "writer");
       co_return {};
     });
     EXPECT_TRUE(!result && result.error().code == ErrorCode::unavailable);
@@ -347,12 +356,37 @@ TEST_F(SharedFloorTest, DoesNotRepeatOvertakenWriteThatATrimCanHaveFollowed) {
 }
 
 TEST_F(SharedFloorTest, OvertakenWriteToAHoleSucceeds) {
-  Result<void> result;
-  run_and_read([&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
-    result = co_await overtake_write(volume, false, true);
+  EXPECT_EQ(run_and_read(
+                [&](VolumeClient&, Volume& volume) { return overtake_write(volume, false, true); }),
+            3);
+}
+
+TEST_F(SharedWriteOrderTest, BlockStatusFollowsTheBoundsOfTrimRanges) {
+  run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
+    for (const uint64_t index : {2, 40}) {
+      EVAC_CO_TRY(co_await volume.write(index * kBlockSize, make_block(1)));
+    }
+    EVAC_CO_TRY(co_await volume.write_zeroes(3 * kBlockSize, 37 * kBlockSize));
+    EVAC_CO_TRY(co_await volume.write(10 * kBlockSize, make_block(1)));
+    // A trim that only one member holds is not saved.
+    const SharedWriteRequest trim{
+        .first_index = 20,
+        .block_count = 30,
+        .version = Version::make_reserved(database.get_revision(), 1'000'000)};
+    EVAC_CO_TRY(co_await call_replica(client, entry.current[0], get_generation(), trim));
+    std::vector<int> block_counts;
+    for (const AllocationRange& range :
+         EVAC_CO_TRY(co_await volume.get_allocation(2 * kBlockSize, 60 * kBlockSize))) {
+      block_counts.push_back(static_cast<int>(range.length / kBlockSize) *
+                             (range.is_hole ? -1 : 1));
+    }
+    EXPECT_THAT(block_counts, testing::ElementsAre(1, -7, 1, -9, 30, -12));
+    const auto table = EVAC_CO_TRY(co_await call_replica(
+        client, entry.current[1], Generation::none,
+        GetTableRequest{.first_index = 3, .block_count = 37, .accepts_ranges = true}));
+    EXPECT_EQ(table.blocks.size() + table.zero_ranges.size(), 3);
     co_return {};
   });
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(result));
 }
 
 /// The parameters are the size of each request, and whether a server is dead.

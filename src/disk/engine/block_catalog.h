@@ -23,6 +23,9 @@ class BlockCatalog {
   /// of their position on the disk.
   virtual std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
                                            uint32_t count) const = 0;
+  /// Returns the same blocks, with one element for each record.
+  virtual RangeTable get_range_table(ExtentId extent, uint32_t first_index,
+                                     uint32_t count) const = 0;
 };
 
 }  // namespace evac

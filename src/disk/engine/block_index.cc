@@ -32,6 +32,19 @@ uint64_t get_join_checkpoint_size(const std::map<ExtentId, ReplicaJoin>& joins, 
          get_varint_size(std::to_underlying(join.revision));
 }
 
+/// Returns the parts of the trim ranges that are among `count` blocks from `first_index`.
+std::vector<ZeroRange> list_zero_ranges(const ExtentIndex& entries, uint32_t first_index,
+                                        uint32_t count) {
+  const auto end_index =
+      static_cast<uint32_t>(std::min<uint64_t>(uint64_t{first_index} + count, UINT32_MAX));
+  std::vector<ZeroRange> ranges;
+  for (const TrimRange& range : entries.find_trim_ranges(first_index, end_index)) {
+    ranges.push_back({std::max(range.first_index, first_index),
+                      std::min(range.end_index, end_index), range.version});
+  }
+  return ranges;
+}
+
 }  // namespace
 
 std::vector<ExtentId> BlockIndex::list_extents() const {
@@ -268,11 +281,8 @@ std::vector<BlockInfo> BlockIndex::get_table(ExtentId extent, uint32_t first_ind
     rows.emplace_back(entry.slot, make_block_info({extent, index}, entry));
     return true;
   });
-  const auto end_index =
-      static_cast<uint32_t>(std::min<uint64_t>(uint64_t{first_index} + count, UINT32_MAX));
-  for (const TrimRange& range : entries->find_trim_ranges(first_index, end_index)) {
-    for (uint32_t index = std::max(range.first_index, first_index);
-         index < std::min(range.end_index, end_index); ++index) {
+  for (const ZeroRange& range : list_zero_ranges(*entries, first_index, count)) {
+    for (uint32_t index = range.first_index; index < range.end_index; ++index) {
       rows.emplace_back(kZeroSlot, BlockInfo{index, range.version, BlockState::zero});
     }
   }
@@ -281,6 +291,19 @@ std::vector<BlockInfo> BlockIndex::get_table(ExtentId extent, uint32_t first_ind
   std::vector<BlockInfo> table;
   table.reserve(rows.size());
   for (const auto& [slot, info] : rows) table.push_back(info);
+  return table;
+}
+
+RangeTable BlockIndex::get_range_table(ExtentId extent, uint32_t first_index,
+                                       uint32_t count) const {
+  const ExtentIndex* entries = find_extent(extent);
+  if (entries == nullptr) return {};
+  RangeTable table{.zero_ranges = list_zero_ranges(*entries, first_index, count)};
+  entries->visit_entries(first_index, [&](uint32_t index, IndexEntry entry) {
+    if (index - first_index >= count) return false;
+    table.blocks.push_back(make_block_info({extent, index}, entry));
+    return true;
+  });
   return table;
 }
 

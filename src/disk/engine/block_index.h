@@ -75,6 +75,7 @@ class BlockIndex {
   ExtentSummary get_summary(ExtentId extent) const;
   BlockInfo get_block_info(BlockKey key) const;
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
+  RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
 
   uint64_t get_data_block_count() const { return data_block_count_; }
   /// An upper bound of the journal payload that a checkpoint of the index takes.

@@ -64,6 +64,9 @@ class DiskStore final : public BlockStore {
                                    uint32_t count) const override {
     return get_index().get_table(extent, first_index, count);
   }
+  RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const override {
+    return get_index().get_range_table(extent, first_index, count);
+  }
 
   Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority,
                                  std::function<void()> on_start) override {

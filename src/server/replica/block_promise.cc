@@ -71,6 +71,12 @@ Task<Result<Version>> promise_ballot(const ShardView& view, HostedDisk& disk, Re
   const Version previous = get_block_promise(view, disk, replica, index);
   if (ballot > previous) replica.promises[index] = ballot;
   const TimePoint deadline = get_now() + kWriteWaitTimeout;
+  // A ballot that is being stored is probably decided soon, and then needs no successor.
+  while (ballot == Version{} && get_now() < deadline &&
+         replica.has_pending_write(UINT64_MAX, disk.monitor.get_stall_count()) &&
+         has_incomplete_fenced_write(view, disk, replica, index)) {
+    co_await replica.write_completed.wait_for(kWriteCheckInterval);
+  }
   while (replica.has_fenced_write(generation) ||
          (ballot > previous && disk.store->has_incomplete_write(replica.extent, ballot, index))) {
     EVAC_CO_TRY(disk.monitor.check_admission());

@@ -47,14 +47,11 @@ class ResolutionAttempt {
     Block block = EVAC_CO_TRY(co_await fetch_block());
     const Version source_version = block.version;
     if (!permits_read(block.version)) {
-      const bool is_optional = request_.prefers_highest_version && !is_fenced(block.version);
       if (is_fenced(block.version)) block.version = EVAC_CO_TRY(co_await prepare_ballot(block));
-      EVAC_CO_TRY(co_await store_block(
-          {.block = block, .source_version = source_version, .is_optional = is_optional}));
+      EVAC_CO_TRY(co_await store_block({.block = block, .source_version = source_version}));
     }
     EVAC_CHECK(permits_read(block.version));
-    co_return Resolution{
-        {}, std::move(block), source_version, generation_, request_.prefers_highest_version};
+    co_return Resolution{{}, std::move(block), source_version, generation_};
   }
 
   /// The member of the saving set whose failure has ended the attempt.
@@ -126,9 +123,7 @@ class ResolutionAttempt {
                    quorum_->record_answer(answer);
                  });
     }
-    const auto is_readable = [&] {
-      return ballot == Version{} && !request_.prefers_highest_version && can_return_floor();
-    };
+    const auto is_readable = [&] { return ballot == Version{} && can_return_floor(); };
     EVAC_CO_TRY(co_await wait_for_saving_set(round, [&] {
       return quorum_->get_generation() <= generation_ &&
              (is_readable() || (quorum_->has_read_quorum() && quorum_->is_saved(Version{})));
@@ -163,7 +158,6 @@ class ResolutionAttempt {
     const Version floor = *quorum_->get_read_floor();
     Version selected = quorum_->get_highest_version();
     if (is_fenced(selected)) return floor;
-    if (request_.prefers_highest_version) return selected;
     if (!is_fenced(floor) || can_return_floor()) return floor;
     for (const DiskId disk : members_) {
       if (!is_fenced(get_version(disk))) selected = std::min(selected, get_version(disk));
@@ -295,7 +289,6 @@ Task<Result<Resolution>> resolve_replica_block(const RequestTarget& target,
     if (result || result.error().code == ErrorCode::corrupt) co_return result;
     error = result.error();
     blocking_failure = attempt.get_blocking_failure();
-    if (blocking_failure && std::exchange(request.prefers_highest_version, false)) continue;
     if (error.code != ErrorCode::conflict) break;
     const Duration delay = backoff.take_delay(kResolutionDelayGrowth);
     co_await sleep_for(Duration(get_random().draw_below(delay.count())));

@@ -17,9 +17,13 @@ SpaceClass get_client_space_class(const RequestTarget& target) {
   return is_limited ? SpaceClass::client : SpaceClass::repair;
 }
 
-Task<Result<ReplicaStatus>> store_blocks(const RequestTarget& target, std::vector<Block> blocks,
-                                         Generation generation, SpaceClass space_class,
-                                         uint32_t trimmed_block_count) {
+namespace {
+
+/// Runs `write(store)`, which stores `blocks` or a range that starts with them.
+template <typename Write>
+Task<Result<ReplicaStatus>> run_admitted_write(const RequestTarget& target,
+                                               const std::vector<Block>& blocks,
+                                               Generation generation, Write write) {
   EVAC_CHECK(!target.is_stale() && !blocks.empty());
   EVAC_CO_TRY(target.disk->monitor.check_admission());
   Replica& replica = *target.replica;
@@ -30,13 +34,7 @@ Task<Result<ReplicaStatus>> store_blocks(const RequestTarget& target, std::vecto
   replica.admitted_writes.push_back(admitted);
   const ScopeExit complete([&] { replica.write_completed.notify_all(); });
   ++target.disk->client_request_count;
-  BlockStore& store = *target.disk->store;
-  Task<Result<void>> write =
-      trimmed_block_count > 0
-          ? store.trim_range(target.extent, blocks[0].index, trimmed_block_count, blocks[0].version,
-                             IoPriority::client, space_class)
-          : store.write_blocks(target.extent, blocks, IoPriority::client, space_class);
-  const Result<void> result = co_await write;
+  const Result<void> result = co_await write(*target.disk->store);
   if (!result) {
     for (const Block& block : blocks) target.disk->record_failed_write(replica, generation, block);
   }
@@ -48,6 +46,45 @@ Task<Result<ReplicaStatus>> store_blocks(const RequestTarget& target, std::vecto
   EVAC_CO_TRY(result);
   for (const Block& block : blocks) erase_fulfilled_promise(replica, block);
   co_return target.make_current_status();
+}
+
+}  // namespace
+
+Task<Result<ReplicaStatus>> store_blocks(const RequestTarget& target, std::vector<Block> blocks,
+                                         Generation generation, SpaceClass space_class) {
+  co_return co_await run_admitted_write(target, blocks, generation, [&](BlockStore& store) {
+    return store.write_blocks(target.extent, blocks, IoPriority::client, space_class);
+  });
+}
+
+Task<Result<ReplicaStatus>> store_trim(const RequestTarget& target, ZeroRange range,
+                                       SpaceClass space_class) {
+  const std::vector blocks{Block{range.first_index, range.version}};
+  co_return co_await run_admitted_write(target, blocks, Generation::none, [&](BlockStore& store) {
+    return store.trim_range(target.extent, range.first_index, range.end_index - range.first_index,
+                            range.version, IoPriority::client, space_class);
+  });
+}
+
+Task<Result<ReplicaStatus>> store_ballot(const RequestTarget& target, Block block,
+                                         Version source_version) {
+  const std::vector blocks{block};
+  const auto write = [&](BlockStore& store) -> Task<Result<void>> {
+    const BlockInfo stored = store.get_block_info(target.extent, block.index);
+    if (stored.version == source_version && stored.state == BlockState::data &&
+        !block.data.empty()) {
+      const Result<void> result =
+          co_await store.change_version(target.extent, block.index, source_version, block.version);
+      // These two refusals have changed nothing, and an overwrite needs no further space.
+      if (result || (result.error().code != ErrorCode::conflict &&
+                     result.error().code != ErrorCode::no_space)) {
+        co_return result;
+      }
+    }
+    co_return co_await store.write_blocks(target.extent, blocks, IoPriority::client,
+                                          SpaceClass::repair);
+  };
+  co_return co_await run_admitted_write(target, blocks, Generation::none, write);
 }
 
 }  // namespace evac

@@ -12,9 +12,14 @@ SpaceClass get_client_space_class(const RequestTarget& target);
 
 /// Stores admitted blocks, for which tables wait. So do the reads of generations above
 /// `generation`, unless that is Generation::none. Precondition: `target` is not stale.
-/// Unless `trimmed_block_count` is 0, `blocks` is only the first of that many zero blocks.
 Task<Result<ReplicaStatus>> store_blocks(const RequestTarget& target, std::vector<Block> blocks,
-                                         Generation generation, SpaceClass space_class,
-                                         uint32_t trimmed_block_count = 0);
+                                         Generation generation, SpaceClass space_class);
+/// Like store_blocks, for a trim of a shared volume.
+Task<Result<ReplicaStatus>> store_trim(const RequestTarget& target, ZeroRange range,
+                                       SpaceClass space_class);
+/// Like store_blocks, for a ballot with the contents of `source_version`. A replica that holds that
+/// version writes only a journal record.
+Task<Result<ReplicaStatus>> store_ballot(const RequestTarget& target, Block block,
+                                         Version source_version);
 
 }  // namespace evac

@@ -103,9 +103,11 @@ Task<Result<AcceptBlockRequest::Response>> ResolutionService::accept_block(
       target.disk->store->get_block_info(target.extent, block.index).version != block.version) {
     EVAC_CO_TRY(check_write_back(shard_.view, *target.disk, *target.replica, block));
   }
-  const ReplicaStatus status = EVAC_CO_TRY(
-      co_await store_blocks(target, std::vector(1, block), Generation::none,
-                            request.is_optional ? SpaceClass::client : SpaceClass::repair));
+  Task<Result<ReplicaStatus>> write =
+      is_ballot(block.version) && !request.is_restoration
+          ? store_ballot(target, block, request.source_version)
+          : store_blocks(target, std::vector(1, block), Generation::none, SpaceClass::repair);
+  const ReplicaStatus status = EVAC_CO_TRY(co_await write);
   const Version stored = target.disk->store->get_block_info(target.extent, block.index).version;
   // The higher version can follow another ballot, which has discarded these contents.
   if (!status.is_stale && is_ballot(block.version) && stored > block.version) {

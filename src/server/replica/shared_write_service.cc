@@ -36,10 +36,10 @@ Result<void> validate_shared_write(const RequestTarget& target, const SharedWrit
 
 Version find_highest_stored_version(const RequestTarget& target) {
   Version highest = get_write_fence(*target.disk, *target.replica);
-  for (const BlockInfo& block : target.disk->store->get_table(
-           target.extent, 0, target.shard->view.get_cluster().extent_blocks)) {
-    highest = std::max(highest, block.version);
-  }
+  const RangeTable table = target.disk->store->get_range_table(
+      target.extent, 0, target.shard->view.get_cluster().extent_blocks);
+  for (const BlockInfo& block : table.blocks) highest = std::max(highest, block.version);
+  for (const ZeroRange& range : table.zero_ranges) highest = std::max(highest, range.version);
   return highest;
 }
 
@@ -64,7 +64,7 @@ Task<Result<ReserveVersionRequest::Response>> SharedWriteService::reserve_versio
                             find_highest_stored_version(target));
   }
   if (request.is_confirmation) {
-    reservation.confirm_version(request.version);
+    reservation.confirm_version(request.version, request.replaced_proposal);
   } else {
     const DiskList members = replica.entry.get_active_members();
     const auto position = std::ranges::find(members, target.disk->id) - members.begin();
@@ -89,12 +89,14 @@ Task<Result<SharedWriteRequest::Response>> SharedWriteService::write_range(
   if (request.version <= get_write_fence(*target.disk, *target.replica)) {
     co_return Response{target.make_status(), SharedWriteResult::overtaken};
   }
-  const bool is_trim = request.blocks.empty();
-  std::vector<Block> blocks = request.blocks;
-  if (is_trim) blocks.push_back({request.first_index, request.version});
-  ReplicaStatus status = EVAC_CO_TRY(
-      co_await store_blocks(target, std::move(blocks), Generation::none,
-                            get_client_space_class(target), is_trim ? request.block_count : 0));
+  target.replica->version_reservation.record_write(request.version);
+  const SpaceClass space_class = get_client_space_class(target);
+  const ZeroRange range{request.first_index, request.first_index + request.block_count,
+                        request.version};
+  Task<Result<ReplicaStatus>> write =
+      request.blocks.empty() ? store_trim(target, range, space_class)
+                             : store_blocks(target, request.blocks, Generation::none, space_class);
+  ReplicaStatus status = EVAC_CO_TRY(co_await write);
   if (status.is_stale) {
     co_return make_error(ErrorCode::retry, "the entry of extent={} has changed during the write",
                          target.extent);

@@ -76,10 +76,18 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   response.has_incomplete_fenced_write =
       has_incomplete_fenced_write(shard_.view, *target.disk, *target.replica, std::nullopt);
   response.promised_indices = list_promised_indices(*target.disk, *target.replica);
+  response.is_version_unused =
+      target.replica->version_reservation.is_unused(request.queried_version);
   if (request.block_count > 0) {
     const uint32_t block_count = std::min(
         request.block_count, shard_.view.get_cluster().extent_blocks - request.first_index);
-    response.blocks = store.get_table(request.header.extent, request.first_index, block_count);
+    if (request.accepts_ranges) {
+      RangeTable table = store.get_range_table(target.extent, request.first_index, block_count);
+      response.blocks = std::move(table.blocks);
+      response.zero_ranges = std::move(table.zero_ranges);
+    } else {
+      response.blocks = store.get_table(target.extent, request.first_index, block_count);
+    }
     response.status.is_verified =
         target.replica->get_trust().are_blocks_verified(request.first_index, block_count);
   }

@@ -50,6 +50,9 @@ class ObservedStore final : public BlockStore {
                                    uint32_t count) const override {
     return inner_->get_table(extent, first_index, count);
   }
+  RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const override {
+    return inner_->get_range_table(extent, first_index, count);
+  }
   std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
     return inner_->get_read_error_duration(extent, index);
   }
