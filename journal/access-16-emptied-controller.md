@@ -1,5 +1,7 @@
 # An emptied controller obeyed a revoked operator (partly open)
 
+The open part was [fixed later](bounds-on-revoked-certificates.md).
+
 **Found by** a developer (a model), as a limit of the [spread of revocations](access-2-revocations-follow-keys.md).
 
 **How it showed.** With etcd and the controllers' data directories empty and all storage servers stopped, a revoked operator

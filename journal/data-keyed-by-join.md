@@ -20,6 +20,16 @@ The design gives data without a stored entry no join at all. But a disk with a f
 three members can evict the same one, so the upgrade would drop every copy of a moved extent. A join therefore includes its map
 revision, and unlabelled data belongs to any join that began before the migration. This is the test that 0.3 made.
 
+**A rejoin in format 1 cannot be repaired afterwards.** Release 0.1 recorded no join, and kept the blocks of the former membership. Take two runs that end with
+version W on disk X, an older version on the other two members, and W's writer fenced:
+
+1. W reached only X. A takeover discarded it while X was no member, and X rejoined under 0.1.
+2. W was acknowledged, and the other two disks were rolled back later.
+
+All three disks and the map are equal in both runs. The first must drop W and the second must keep it. Waiting for members adds nothing, because all have answered.
+If a read or copy of 0.1 has since spread W to a second disk, the state even equals that of an acknowledged write and one rollback.
+So the protocol keeps W, which loses no acknowledged write, and `docs/upgrading.md` states the limit. A rejoin under any later release is recorded.
+
 **Limits.**
 
 - A salvage cannot tell two memberships apart that both precede the migration.

@@ -1,5 +1,7 @@
 # Outdated servers on a rolled-back map serve old blocks (journal-12, partly open)
 
+**Superseded** by [a wait for every possible write set](restored-etcd-waits-for-every-write-set.md).
+
 **Found by** a model that read the documents. An independent reviewer (a model) of the stated limits showed what remains on real processes.
 
 **How it shows.** Three servers stop, etcd is imaged, and the volume is overwritten without them. Everything stops, etcd is

@@ -1,5 +1,7 @@
 # A value that a read returned disappears after two faults (partly open)
 
+**Superseded** by [reads that return only saved versions](reads-return-only-saved-versions.md), which drop an assumption of the proof below.
+
 **Found by** the simulation ([seed 37625](rollback-limits.md)); an independent tester (a model) of faulty
 media confirmed it on real processes.
 

@@ -88,10 +88,11 @@ The failure named the shared volume, so reserved versions were the first, wrong 
 
 ## The limit of short sets
 
-A value that a short set has saved is on two disks. It survives the loss of either, so it holds within the promises, which allow one lost or rolled-back server,
-even though another is absent. It disappears only if all three members fail at overlapping times: the third is absent without a substitute, and both
-others are lost before it has caught up. Only an unacknowledged write is affected.
+A value that a short set has saved is on two disks, and only an unacknowledged write is affected. Every loss of those two that the cluster can see
+ends in a wait or an error, not in the older value of the third member: both fail, both copies are corrupt, or one of each. One rollback is repaired from the other disk.
 
-Waiting would avoid it in two ways, and both are worse. Without short sets, a cluster of three servers could not read a shared or unsettled volume while one is down.
-Refusing to repair from the third member would give up the extent's acknowledged writes, which that member holds, to protect an unacknowledged one.
+What remains is a rollback of one beside a rollback or failure of the other, before the third has caught up. That state equals a power loss without any rollback
+and without the read, from which the extent must return by itself. Only a third durable record of the read tells them apart. A short set exists only while no third disk can
+store one, and with three servers the map's majority is on the same two machines, whose images roll it back too. Waiting for the third disk instead would leave the acknowledged writes of a shared or
+unsettled volume unreadable during the crash of one server, which breaks the first promise.
 It is therefore a stated limit in `docs/promises.md`.

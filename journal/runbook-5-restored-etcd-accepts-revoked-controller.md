@@ -1,5 +1,7 @@
 # Restored or emptied etcd members accepted a revoked controller (partly open)
 
+The open part was [fixed later](bounds-on-revoked-certificates.md).
+
 **Found by** an independent tester (a model) of the runbook.
 
 **Symptom.** After all three members were restored from an earlier image, a revoked controller's credentials could read and write
