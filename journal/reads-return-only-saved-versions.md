@@ -84,6 +84,13 @@ The failure named the shared volume, so reserved versions were the first, wrong 
 - The version query of a resolution waits for a ballot that is being stored, and then finds it decided.
 - A holder of the contents stores the ballot with `change_version`, which writes only a journal record.
 
+Seed 1030 showed the same conflict without an end, for 60 s. A member whose fetch was slow promised a higher ballot, found that another ballot had replaced
+its source, and gave up, so its promise only made the decided block unreadable again. It now collects the versions once more before it asks for promises.
+A resolution that has waited for the member's lock keeps it; counting each wait as a failed attempt had sent the clients to the other members.
+
+**A short set acknowledged a write** (seed 20000464). The check of an overtaken shared write used `is_saved`, which predates short sets in that code, instead of
+`can_acknowledge`. A write that a full member had refused was thus acknowledged with two copies.
+
 **Servers knew their peers' addresses only after a move or a restart,** so a resolution needed a controller. A shard now looks up the members of all its extents.
 
 ## The limit of short sets

@@ -1,7 +1,5 @@
 #include "client/overtaken_write.h"
 
-#include "protocol/table_set.h"
-
 namespace evac {
 namespace {
 
@@ -21,7 +19,8 @@ OvertakenBlock classify_overtaken_block(const TableSet& tables, const ExtentEntr
   const Quorum quorum = tables.get_quorum(entry, index);
   if (quorum.get_highest_version() < write.version) return OvertakenBlock::discarded;
   // A floor can have replaced a trim that followed the write and its reads, or no record at all.
-  return record_count == tables.get_tables().size() && quorum.is_saved(write.version)
+  // A short set saves a version, but acknowledges no write.
+  return record_count == tables.get_tables().size() && quorum.can_acknowledge(write.version)
              ? OvertakenBlock::saved
              : OvertakenBlock::unknown;
 }
@@ -34,7 +33,8 @@ bool is_undelivered(const TableSet& tables, const OvertakenWrite& write) {
          });
 }
 
-/// Returns nothing if the outcome of a block is unknown.
+}  // namespace
+
 std::optional<std::vector<ExtentRange>> list_discarded_ranges(const TableSet& tables,
                                                               const ExtentEntry& entry,
                                                               const OvertakenWrite& write) {
@@ -59,8 +59,6 @@ std::optional<std::vector<ExtentRange>> list_discarded_ranges(const TableSet& ta
   }
   return ranges;
 }
-
-}  // namespace
 
 Error make_overtaken_error(ExtentId extent, Version version) {
   return {ErrorCode::conflict,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/operation_retrier.h"
+#include "protocol/table_set.h"
 
 namespace evac {
 
@@ -14,6 +15,12 @@ struct OvertakenWrite {
 };
 
 Error make_overtaken_error(ExtentId extent, Version version);
+
+/// Evaluates the members' tables for find_discarded_ranges. Returns nothing if the outcome of a
+/// block is unknown.
+std::optional<std::vector<ExtentRange>> list_discarded_ranges(const TableSet& tables,
+                                                              const ExtentEntry& entry,
+                                                              const OvertakenWrite& write);
 
 /// Returns the ranges of `write` that no read has returned and no replica can still store, and that
 /// can therefore be repeated. Fails unless all of its other blocks are saved.

@@ -219,6 +219,25 @@ TEST_F(DoubtfulReadTest, ConcurrentResolutionAdoptsTheBallotThatIsBeingStored) {
   });
 }
 
+TEST_F(DoubtfulReadTest, SlowFetchDoesNotUndoABallotThatWasDecidedMeanwhile) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await abandon_write(gateway));
+    stop_controllers();
+    const Generation generation{std::to_underlying(get_record().generation) + 1};
+    // The read of this member is slow, and ends after the ballot of the other.
+    cluster.inject_faults(get_slot(get_third()), {.latency = 45ms});
+    std::set<Version> ballots;
+    EVAC_CO_TRY(co_await run_concurrently(2, 2, [&](size_t index) -> Task<Result<void>> {
+      ballots.insert(EVAC_CO_TRY(co_await call_replica(other, entry.current[1 + index], generation,
+                                                       ResolveBlockRequest{}))
+                         .block.version);
+      co_return {};
+    }));
+    EXPECT_EQ(ballots.size(), 1);
+    co_return {};
+  });
+}
+
 TEST_F(DoubtfulReadTest, ResolvedExtentAcceptsNoBallotThatWasPromisedBefore) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await resolve_extent(gateway));

@@ -42,7 +42,8 @@ class ResolutionAttempt {
       const bool is_contended = locks.is_locked(request_.index);
       lock = co_await locks.lock_key(request_.index);
       // Its holder has probably resolved the block for all that have waited.
-      if (is_contended) co_return make_conflict();
+      if (is_contended) EVAC_CO_TRY(co_await collect_versions({}));
+      if (permits_read(select_version())) lock.reset();
     }
     Block block = EVAC_CO_TRY(co_await fetch_block());
     const Version source_version = block.version;
@@ -220,6 +221,11 @@ class ResolutionAttempt {
         "no replica has an intact copy of version={}", floor);
   }
 
+  bool can_propose(const Block& block) const {
+    const auto is_source = [&](DiskId disk) { return get_version(disk) == block.version; };
+    return block.version >= *quorum_->get_read_floor() && std::ranges::any_of(members_, is_source);
+  }
+
   /// Returns a ballot that the saving set has promised, and under which `block` may be stored.
   Task<Result<Version>> prepare_ballot(const Block& block) {
     // Reading the holes of a volume must not fill the index that its repair needs. That repair
@@ -231,13 +237,16 @@ class ResolutionAttempt {
                            "needs space in an index that is almost full",
                            target_.extent);
     }
+    // A ballot of another member can have been decided during the fetch. A promise without an
+    // acceptance would make the block unreadable again.
+    if (!can_return_floor()) {
+      EVAC_CO_TRY(co_await collect_versions({}));
+      if (can_return_floor() || !can_propose(block)) co_return make_conflict();
+    }
     const Version ballot = EVAC_CO_TRY(make_next_ballot(
         std::max(highest_promise_, make_first_ballot(generation_, observed_.revision))));
     EVAC_CO_TRY(co_await collect_versions(ballot));
-    const auto is_source = [&](DiskId disk) { return get_version(disk) == block.version; };
-    if (block.version < *quorum_->get_read_floor() || std::ranges::none_of(members_, is_source)) {
-      co_return make_conflict();
-    }
+    if (!can_propose(block)) co_return make_conflict();
     co_return ballot;
   }
 
