@@ -9,11 +9,20 @@ Task<Result<ResolveBlockRequest::Response>> request_resolution(ReplicaRound& rou
   std::optional<ResolveBlockRequest::Response> resolution;
   const ReplicaSet& current = round.get_entry().current;
   // All clients prefer the same member, because the ballots of two members overtake each other.
-  DiskList ranking(current.begin(), current.end());
-  std::ranges::sort(ranking, {}, [&](DiskId disk) {
-    return std::tuple(contains_disk(unresponsive_disks, disk), !context.selector.is_usable(disk),
-                      std::ranges::find(current, disk) - current.begin());
-  });
+  DiskList ranking;
+  for (const DiskId disk : current) {
+    if (!contains_disk(unresponsive_disks, disk) && context.selector.is_usable(disk)) {
+      ranking.push_back(disk);
+    }
+  }
+  for (const bool is_unresponsive : {false, true}) {
+    for (const DiskId disk : current) {
+      if (!contains_disk(ranking, disk) &&
+          contains_disk(unresponsive_disks, disk) == is_unresponsive) {
+        ranking.push_back(disk);
+      }
+    }
+  }
   const Duration hedge_delay = std::max(context.resolution_timing.minimum_hedge_delay,
                                         8 * context.selector.get_hedge_delay());
   for (const DiskId disk : ranking) {
