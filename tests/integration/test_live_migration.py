@@ -182,5 +182,6 @@ def test_successor_needs_a_source_that_can_write(module_cluster):
     assert "needs --program qemu-system" in get_error(1, "source", export_name, "libnbd")
     assert "not a writable export name" in get_error(2, "source", "source")
     assert "no export of volume 'other'" in get_error(1, "other", export_name)
+    assert get_error(0, "source", f'"{export_name}"') == ""
     write_block(cluster.connect("source"), b"A")
     assert "can no longer write" in get_error(1, "source", export_name)

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/erase.hpp>
+
 #include "map/ownership.h"
 #include "map/volume_layout.h"
 #include "nbd/export_name.h"
@@ -80,7 +82,8 @@ Result<void> grow_volume(Invocation& invocation, ClusterSession& session,
 }
 
 Result<nbd::ExportName> parse_source_export(std::string_view text) {
-  nbd::ExportName name = nbd::parse_export_name(text);
+  // The name is copied from JSON, so it can have its quotation marks.
+  nbd::ExportName name = nbd::parse_export_name(boost::erase_all_copy(std::string(text), "\""));
   if (name.token.id != TokenId::none && !name.is_read_only) return name;
   return make_error(ErrorCode::invalid_argument,
                     "'{}' is not a writable export name of the form NAME@UUID.LIMIT.ID; copy the "
