@@ -25,7 +25,8 @@
 /// have their default value. They contain no Buffer.
 ///
 /// A field of a stored record is never removed or reordered, because that changes the tags of the
-/// later ones. Replace it with a Reserved or a ReservedTag.
+/// later ones. Replace it with a Reserved or a ReservedTag. A record that groups its members in
+/// another way lists them in their stored order with `static auto tie_fields(auto& record)`.
 namespace evac {
 
 static_assert(std::endian::native == std::endian::little);
@@ -83,6 +84,31 @@ inline constexpr bool kIsInstance<Template<Args...>, Template> = true;
 template <typename T>
 concept FixedArray = requires(T value) { std::tuple_size<T>::value, value.begin(); };
 
+template <typename T>
+concept TiesFields = requires(T& value) { T::tie_fields(value); };
+
+template <size_t kIndex, typename T>
+const auto& get_field(const T& value) {
+  if constexpr (TiesFields<T>) {
+    return std::get<kIndex>(T::tie_fields(value));
+  } else {
+    return boost::pfr::get<kIndex>(value);
+  }
+}
+
+/// Calls `visit` with each field of `value` and its index, in their stored order.
+template <typename T, typename Visitor>
+void for_each_field(T& value, Visitor visit) {
+  if constexpr (TiesFields<T>) {
+    const auto fields = T::tie_fields(value);
+    [&]<size_t... kIndices>(std::index_sequence<kIndices...>) {
+      (visit(std::get<kIndices>(fields), std::integral_constant<size_t, kIndices>()), ...);
+    }(std::make_index_sequence<std::tuple_size_v<decltype(fields)>>());
+  } else {
+    boost::pfr::for_each_field(value, visit);
+  }
+}
+
 }  // namespace internal
 
 struct Encoder {
@@ -122,7 +148,7 @@ struct Encoder {
   template <typename T>
   void encode_aggregate(const T& value) {
     const uint64_t number = aggregate_count++;
-    boost::pfr::for_each_field(value, [&]<typename Field>(const Field& field, auto position) {
+    internal::for_each_field(value, [&]<typename Field>(const Field& field, auto position) {
       constexpr size_t kIndex = decltype(position)::value;
       if constexpr (kIndex < internal::kPositionalFieldCount<T>) {
         static_assert(!std::is_same_v<Field, ReservedTag>, "a positional field needs Reserved<T>");
@@ -131,7 +157,7 @@ struct Encoder {
         for (const auto& [index, bytes] : field.fields) add_tagged_field(number, index, bytes);
       } else if constexpr (!std::is_same_v<Field, ReservedTag>) {
         const std::string& default_bytes = get_immortal(
-            [] { return encode_value(boost::pfr::get<decltype(position)::value>(T{})); });
+            [] { return encode_value(internal::get_field<decltype(position)::value>(T{})); });
         const std::string bytes = encode_value(field);
         if (bytes != default_bytes) add_tagged_field(number, kIndex, bytes);
       }
@@ -198,7 +224,7 @@ class Decoder {
     } else if constexpr (internal::kIsInstance<T, Reserved>) {
       decode(value.stored_value);
     } else {
-      boost::pfr::for_each_field(value, [&](auto& field, auto position) {
+      internal::for_each_field(value, [&](auto& field, auto position) {
         if constexpr (decltype(position)::value < internal::kPositionalFieldCount<T>) {
           this->decode(field);
         }
@@ -220,7 +246,7 @@ class Decoder {
       decode_tagged_fields(value.stored_value);
     } else if constexpr (std::is_aggregate_v<T>) {
       const uint64_t number = aggregate_count_++;
-      boost::pfr::for_each_field(value, [&](auto& field, auto position) {
+      internal::for_each_field(value, [&](auto& field, auto position) {
         if constexpr (decltype(position)::value < internal::kPositionalFieldCount<T>) {
           this->decode_tagged_fields(field);
         }
@@ -245,7 +271,7 @@ class Decoder {
   void assign_tagged_field(T& value, uint64_t index, std::string_view bytes) {
     is_valid_ &= index >= std::min(internal::kPositionalFieldCount<T>, boost::pfr::tuple_size_v<T>);
     if constexpr (internal::kPositionalFieldCount<T> != SIZE_MAX) {
-      boost::pfr::for_each_field(value, [&]<typename Field>(Field& field, auto position) {
+      internal::for_each_field(value, [&]<typename Field>(Field& field, auto position) {
         if constexpr (std::is_same_v<Field, UnknownFields>) {
           if (index >= position) field.fields.emplace_back(index, bytes);
         } else if constexpr (decltype(position)::value >= internal::kPositionalFieldCount<T> &&

@@ -93,8 +93,8 @@ class OwnershipMachine {
 
   OwnershipDecision operator()(const EvictEvent&) {
     if (volume_.has_owner()) {
-      volume_.fenced_owners.push_back(std::exchange(volume_.owner, {}));
-      volume_.fence_revision = Revision{std::to_underlying(revision_) + 1};
+      volume_.fences.owners.push_back(std::exchange(volume_.owner, {}));
+      volume_.fences.addition_revision = Revision{std::to_underlying(revision_) + 1};
     }
     end_all_sessions(state_.writer || volume_.is_shared);
     return {};
@@ -151,7 +151,7 @@ class OwnershipMachine {
 
   void end_activation(bool can_have_writer) {
     raise_generation(can_have_writer);
-    volume_.has_unconfirmed_fence |= can_have_writer;
+    volume_.fences.is_unconfirmed |= can_have_writer;
     if (can_have_writer) state_.challenge = Revision::none;
     state_.writer.reset();
     state_.activation.reset();
@@ -189,7 +189,7 @@ bool has_activation(const VolumeRecord& volume, Uuid activation_id) {
 }
 
 bool is_fenced_client(const VolumeRecord& volume, const std::string& client) {
-  return std::ranges::count(volume.fenced_owners, client) > 0;
+  return std::ranges::count(volume.fences.owners, client) > 0;
 }
 
 std::string describe_refusal(const VolumeRecord& volume, const std::string& client) {

@@ -7,9 +7,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "map/health_history.h"
-#include "map/host_addresses.h"
-#include "map/old_host_caches.h"
-#include "map/session_state.h"
+#include "map/volume_record.h"
 
 /// The records of the map other than extent entries; see docs/map-format.md.
 namespace evac {
@@ -138,81 +136,6 @@ struct DiskRecord {
   /// map/command_lineage.h.
   Revision drain_revision = Revision::none;
   Revision score_revision = Revision::none;
-  UnknownFields unknown_fields;
-};
-
-enum class VolumeState : uint8_t { creating = 0, ready = 1, deleting = 2, trashed = 3 };
-
-/// The copy of a volume's record that a rebuild of the map has used.
-struct VolumeOrigin {
-  Revision revision = Revision::none;
-  /// Of the rebuilt map.
-  Revision revision_base = Revision::none;
-  uint32_t access_digest = 0;
-};
-
-struct VolumeRecord {
-  static constexpr size_t kPositionalFieldCount = 7;
-
-  bool holds_name() const { return state <= VolumeState::ready; }
-  bool has_owner() const { return !owner.empty(); }
-  /// Of an ordinary volume: false while a write of a lower generation than `generation` may be on
-  /// only some replicas.
-  bool is_settled() const { return settled_generation == generation; }
-
-  VolumeId id = VolumeId::none;
-  std::string name;
-  uint64_t size_bytes = 0;
-  bool is_shared = false;
-  VolumeState state = VolumeState::creating;
-  /// Replicas refuse the writes of lower generations.
-  Generation generation = Generation::none;
-  /// Identifies the request that created the volume, so that a retry of it succeeds.
-  Uuid creation_id;
-  /// The only client that may write an ordinary volume, as "certificate name@host" or, without
-  /// TLS, "host". Empty if there is none.
-  std::string owner;
-  /// Evicted and displaced owners, which cannot write until an operator unfences them.
-  std::vector<std::string> fenced_owners;
-  Reserved<std::string> old_former_owner;
-  /// Every block whose version is below this generation is decided, and on its whole write set.
-  Generation settled_generation = Generation::none;
-  ReservedTag old_challenge_count;
-  /// For how much longer a leader must see the volume in the trash before it is purged.
-  Duration trash_time_left{};
-  /// The extents of a stripe group, and the consecutive blocks that each receives in turn. A volume
-  /// with a width below 2 is not striped. Only VolumeLayout interprets them.
-  uint32_t stripe_width = 0;
-  uint32_t stripe_unit_blocks = 0;
-  /// The bytes from offset 0 for which every disk of the volume holds space: 0 in a thin volume,
-  /// and otherwise at least `size_bytes`.
-  uint64_t reserved_bytes = 0;
-  /// Raised by each rename, deletion and restore.
-  Revision name_revision = Revision::none;
-  /// A rebuild has found no record of the volume, so it is not served.
-  bool is_layout_unknown = false;
-  /// Set if disks were missing in the latest rebuild.
-  VolumeOrigin origin;
-  Reserved<Generation> old_preceding_generation;
-  /// Of the latest owner and the fenced ones, if they have several.
-  std::vector<OwnerAddresses> owner_addresses;
-  Reserved<Generation> old_unfinished_generation;
-  ReservedTag old_earlier_unfinished_generation;
-  /// Servers that lag can still acknowledge the writes of a superseded or evicted writer. No other
-  /// writer starts until a controller has ruled that out.
-  bool has_unconfirmed_fence = false;
-  Reserved<std::vector<OldHostCache>> old_host_caches;
-  ReservedTag old_withdrawn_claims;
-  /// The origins of the consecutive rebuilds with missing disks that precede `origin`.
-  std::vector<VolumeOrigin> earlier_origins;
-  Reserved<OldHostCacheHistory> old_host_cache_history;
-  /// The value of `sessions.last_claim` before the consecutive rebuilds that have raised it last.
-  Generation generation_before_rebuilds = Generation::none;
-  /// Above the map's revision before the latest addition to `fenced_owners`, and before the latest
-  /// removal from it.
-  Revision fence_revision = Revision::none;
-  Revision unfence_revision = Revision::none;
-  SessionState sessions;
   UnknownFields unknown_fields;
 };
 

@@ -11,10 +11,10 @@ bool has_missed_revision(const VolumeOrigin& origin, Revision revision) {
 
 /// Returns the origin of the rebuild that has missed `revision`, or else that of the latest one.
 auto& select_origin(auto& volume, Revision revision) {
-  for (auto& origin : volume.earlier_origins) {
+  for (auto& origin : volume.rebuilds.earlier_origins) {
     if (has_missed_revision(origin, revision)) return origin;
   }
-  return volume.origin;
+  return volume.rebuilds.origin;
 }
 
 bool has_other_access(const VolumeRecord& volume, const VolumeOrigin& origin,
@@ -33,11 +33,11 @@ bool has_later_owner(const VolumeRecord& volume, const VolumeRecord& copy) {
 }  // namespace
 
 Generation get_owner_generation(const VolumeRecord& volume) {
-  const Generation base{std::to_underlying(volume.origin.revision_base)};
+  const Generation base{std::to_underlying(volume.rebuilds.origin.revision_base)};
   // The `last_claim` of a migrated record exceeds its generation.
   return base != Generation::none &&
                  (volume.sessions.last_claim == base || volume.generation == base)
-             ? volume.generation_before_rebuilds
+             ? volume.rebuilds.preceding_claim
              : volume.sessions.last_claim;
 }
 
@@ -45,7 +45,7 @@ uint32_t compute_access_digest(const VolumeRecord& volume) {
   Encoder encoder;
   encoder.encode(volume.name);
   encoder.encode(volume.holds_name());
-  encoder.encode(volume.fenced_owners);
+  encoder.encode(volume.fences.owners);
   return compute_crc32c(to_bytes(encoder.body));
 }
 
@@ -60,7 +60,7 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
     volume.reserved_bytes = volume.size_bytes;
   if (has_later_owner(volume, copy)) {
-    volume.generation_before_rebuilds = get_owner_generation(copy);
+    volume.rebuilds.preceding_claim = get_owner_generation(copy);
     volume.owner = copy.owner;
   }
   if (!has_other_access(volume, origin, copy)) return;
@@ -68,7 +68,7 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   // A fence that was lifted and repeated leaves the same digest, but a higher `last_claim`.
   const bool has_later_claim =
       Revision{std::to_underlying(volume.sessions.last_claim)} > origin.revision_base;
-  if (is_unchanged && !has_later_claim) volume.fenced_owners.clear();
+  if (is_unchanged && !has_later_claim) volume.fences.owners.clear();
   const bool has_later_name = is_unchanged || copy.name_revision > volume.name_revision;
   if (volume.name_revision < origin.revision_base && (has_later_name || copy.holds_name())) {
     if (has_later_name) volume.name = copy.name;
@@ -76,10 +76,10 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
     volume.state = copy.holds_name() ? VolumeState::ready : VolumeState::trashed;
     volume.trash_time_left = copy.trash_time_left;
   }
-  for (const std::string& owner : copy.fenced_owners) {
-    if (std::ranges::count(volume.fenced_owners, owner) == 0) volume.fenced_owners.push_back(owner);
+  for (const std::string& owner : copy.fences.owners) {
+    if (std::ranges::count(volume.fences.owners, owner) == 0) volume.fences.owners.push_back(owner);
   }
-  if (!volume.holds_name() || std::ranges::count(volume.fenced_owners, volume.owner) > 0) {
+  if (!volume.holds_name() || std::ranges::count(volume.fences.owners, volume.owner) > 0) {
     volume.owner.clear();
   }
   origin.access_digest = compute_access_digest(copy);

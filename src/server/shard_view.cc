@@ -53,7 +53,7 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
       const SessionState& sessions = volume->sessions;
       const bool is_activated = sessions.activation && !sessions.writer;
       ownerships_[volume->id] = {volume->is_shared, volume->generation, volume->owner,
-                                 volume->fenced_owners,
+                                 volume->fences.owners,
                                  is_activated ? sessions.activation->client : ""};
       volume_sizes_[volume->id] = volume->size_bytes;
       // The versions of a shared volume contain no generation.

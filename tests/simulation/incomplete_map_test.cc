@@ -420,7 +420,7 @@ TEST_F(IncompleteMapTest, FenceThatOnlyAbsentDisksRecordIsTakenInAfterARollback)
     co_await sleep_for(2s);
     members_[0]->stop_process(StopKind::kill);
     VolumeRecord expected = *load_map().find_volume(volume_id_);
-    expected.fenced_owners = {"other-host"};
+    expected.fences.owners = {"other-host"};
     EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(volume_id_), expected)));
     co_await sleep_for(2s);
     stop_running_servers();
@@ -428,10 +428,10 @@ TEST_F(IncompleteMapTest, FenceThatOnlyAbsentDisksRecordIsTakenInAfterARollback)
     const std::vector<Machine*> absent = {members_[1], members_[2]};
     co_await start_servers(list_other_servers(absent));
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
-    EXPECT_TRUE(load_map().find_volume(volume_id_)->fenced_owners.empty());
+    EXPECT_TRUE(load_map().find_volume(volume_id_)->fences.owners.empty());
     co_await start_servers(absent);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
-    EXPECT_EQ(load_map().find_volume(volume_id_)->fenced_owners, expected.fenced_owners);
+    EXPECT_EQ(load_map().find_volume(volume_id_)->fences.owners, expected.fences.owners);
     co_return co_await wait_until_healthy();
   });
 }

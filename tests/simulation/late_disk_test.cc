@@ -278,15 +278,15 @@ TEST_F(LateDiskTest, FenceAndRestoreThatOnlyAbsentDisksRecordAreTakenIn) {
     members[0]->stop_process(StopKind::kill);
     VolumeRecord expected = *load_map().find_volume(id);
     expected.state = VolumeState::ready;
-    expected.fenced_owners = {"other-host"};
-    expected.unfence_revision = database.get_revision();
+    expected.fences.owners = {"other-host"};
+    expected.fences.removal_revision = database.get_revision();
     EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), expected)));
     const std::vector<Machine*> absent = {members[1], members[2]};
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
     co_await start_servers(absent);
     EVAC_CO_TRY(co_await expect_check("map_unknown_extents"));
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
-    EXPECT_EQ(load_map().find_volume(id)->fenced_owners, expected.fenced_owners);
+    EXPECT_EQ(load_map().find_volume(id)->fences.owners, expected.fences.owners);
     EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
     co_return co_await wait_until_healthy();
   });

@@ -180,7 +180,7 @@ TEST_F(MissedNameTest, OwnerAndFenceThatTwoRebuildsHaveMissedAreMerged) {
     EVAC_CO_TRY(co_await complete_map());
     const VolumeRecord volume = *load_map().find_volume(volume_id_);
     EXPECT_EQ(volume.owner, "new-host");
-    EXPECT_EQ(volume.fenced_owners, std::vector<std::string>{"old-host"});
+    EXPECT_EQ(volume.fences.owners, std::vector<std::string>{"old-host"});
     co_return {};
   });
 }

@@ -267,7 +267,7 @@ TEST_F(OwnershipTest, DisplacesOwnerAfterAMinuteInWhichTheClusterServes) {
     EXPECT_THAT(co_await get_refusal(waiting), HasSubstr("is owned by a"));
     co_await sleep_for(7s);
     EXPECT_THAT(co_await get_refusal(waiting), HasSubstr("reconnect"));
-    EXPECT_THAT(get_record().fenced_owners, ElementsAre("a"));
+    EXPECT_THAT(get_record().fences.owners, ElementsAre("a"));
     EXPECT_THAT(co_await get_refusal(waiting), HasSubstr("reconnect"));
     co_return co_await (co_await connect(other, "b"))->write(0, make_block(2));
   });

@@ -416,7 +416,7 @@ TEST_F(RollbackTest, MissedFenceIsMergedAfterARolledBackMapHasRewrittenTheRecord
     EVAC_CO_TRY(co_await rebuild_from(outdated_servers));
     co_await start_servers(absent_servers);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
-    EXPECT_THAT(load_map().find_volume(id)->fenced_owners, testing::ElementsAre("other-host"));
+    EXPECT_THAT(load_map().find_volume(id)->fences.owners, testing::ElementsAre("other-host"));
     co_return co_await wait_until_healthy();
   });
 }
@@ -433,7 +433,7 @@ TEST_F(RollbackTest, OutdatedCopyDoesNotRestoreALiftedFence) {
     list_members({id, 0})[0]->stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await call_controller(UnfenceVolumeRequest{id, "other-host"}));
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
-    EXPECT_THAT(load_map().find_volume(id)->fenced_owners, testing::IsEmpty());
+    EXPECT_THAT(load_map().find_volume(id)->fences.owners, testing::IsEmpty());
     co_return co_await wait_until_healthy();
   });
 }

@@ -40,7 +40,7 @@ TEST_F(UnstoredChangeTest, FenceSurvivesAMapLoss) {
     delay_all_disks();
     EVAC_CO_TRY(co_await call_controller(FenceVolumeRequest{id, database.get_revision(), owner}));
     EVAC_CO_TRY(co_await rebuild_after_power_loss());
-    EXPECT_THAT(load_map().find_volume(id)->fenced_owners, testing::ElementsAre(owner));
+    EXPECT_THAT(load_map().find_volume(id)->fences.owners, testing::ElementsAre(owner));
     co_return {};
   });
 }
@@ -60,7 +60,7 @@ TEST_F(UnstoredChangeTest, FenceFailsWhileOnlyOneServerHasStoredIt) {
     const auto result =
         co_await call_controller(FenceVolumeRequest{id, database.get_revision(), owner});
     EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("can undo it"));
-    EXPECT_THAT(load_map().find_volume(id)->fenced_owners, testing::ElementsAre(owner));
+    EXPECT_THAT(load_map().find_volume(id)->fences.owners, testing::ElementsAre(owner));
     co_await start_servers({members[0]});
     EVAC_CO_TRY(co_await call_controller(FenceVolumeRequest{id, database.get_revision(), owner}));
     co_return {};

@@ -133,17 +133,17 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
     volume.is_layout_unknown = found.has_described_holder;
   }
   merge_missed_changes(volume, found);
-  volume.generation_before_rebuilds = get_owner_generation(volume);
+  volume.rebuilds.preceding_claim = get_owner_generation(volume);
   if (!context_.has_missing_disk) {
-    volume.origin = {};
-    volume.earlier_origins.clear();
+    volume.rebuilds.origin = {};
+    volume.rebuilds.earlier_origins.clear();
   } else {
-    if (volume.origin.revision_base != Revision::none)
-      volume.earlier_origins.push_back(volume.origin);
+    if (volume.rebuilds.origin.revision_base != Revision::none)
+      volume.rebuilds.earlier_origins.push_back(volume.rebuilds.origin);
     // A purge that this rebuild has overruled is no missed change.
     const Revision purge = CopyRanking::get_revision(find_purge(volume));
-    volume.origin = {std::max(find_highest_revision(found), purge), plan_.cluster.revision_base,
-                     compute_access_digest(volume)};
+    volume.rebuilds.origin = {std::max(find_highest_revision(found), purge),
+                              plan_.cluster.revision_base, compute_access_digest(volume)};
   }
   extend_to_data(volume, found);
   // The latest writer may be unknown to the disks, so all of them are fenced.

@@ -86,7 +86,7 @@ std::string ClientNames::resolve_owner_name(const VolumeRecord& volume, const Rp
       if (is_same_host(volume, owner, addresses)) names.push_back(owner);
     };
     add_if_same_host(volume.has_owner() ? volume.owner : volume.sessions.last_owner);
-    std::ranges::for_each(volume.fenced_owners, add_if_same_host);
+    std::ranges::for_each(volume.fences.owners, add_if_same_host);
   }
   const auto get_rank = [&](const std::string& name) {
     const bool is_fenced = is_fenced_client(volume, name);

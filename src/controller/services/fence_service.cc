@@ -18,7 +18,7 @@ Result<void> check_connected(const RpcPeer& peer) {
 
 /// Succeeds if a fence of `owner`, which is empty for a volume without one, has nothing to change.
 Result<void> check_owner_fenced(const VolumeRecord& volume, const std::string& owner) {
-  if (volume.owner == owner || std::ranges::count(volume.fenced_owners, owner) > 0) return {};
+  if (volume.owner == owner || std::ranges::count(volume.fences.owners, owner) > 0) return {};
   return make_error(ErrorCode::conflict,
                     "nothing was fenced: the owner of volume '{}' has changed from '{}' to '{}'",
                     volume.name, owner, volume.owner);
@@ -108,8 +108,8 @@ Task<Result<EmptyResponse>> FenceService::unfence_volume(const UnfenceVolumeRequ
       [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
         EVAC_TRY(check_connected(*peer));
         EVAC_TRY(check_reference(volume, request.reference));
-        if (std::erase(volume.fenced_owners, request.owner) == 0) return {};
-        volume.unfence_revision =
+        if (std::erase(volume.fences.owners, request.owner) == 0) return {};
+        volume.fences.removal_revision =
             Revision{std::to_underlying(controller_.get_map().get_revision()) + 1};
         transaction.changes.push_back(
             encode_event("unfenced", DiskId::none,

@@ -200,7 +200,7 @@ Task<Result<void>> OwnershipService::propagate_claim(const VolumeRecord& volume,
                                                      const RpcPeer& peer) {
   // The previous writer's next write is then refused, instead of having an unknown outcome.
   // Replicas take the claim of a restricted client only from the map.
-  const bool needs_propagation = volume.has_unconfirmed_fence || is_restricted(peer.identity);
+  const bool needs_propagation = volume.fences.is_unconfirmed || is_restricted(peer.identity);
   const TimePoint deadline = get_now() + kClaimPropagationTimeout;
   const Fleet& fleet = controller_.fleet;
   for (size_t index = 0; needs_propagation && index < fleet.get_disks().size(); ++index) {
@@ -209,7 +209,7 @@ Task<Result<void>> OwnershipService::propagate_claim(const VolumeRecord& volume,
     co_await fleet.wait_for_view(disk.record.id, revision, deadline);
     if (get_now() >= deadline) break;
   }
-  if (!volume.has_unconfirmed_fence) co_return {};
+  if (!volume.fences.is_unconfirmed) co_return {};
   const Result<void> fence = co_await confirm_fence(controller_, volume.id, revision);
   if (fence) {
     fence_updates_.spawn(record_confirmed_fence(volume.id, volume.sessions.last_writer_activation));
@@ -225,7 +225,7 @@ Task<void> OwnershipService::record_confirmed_fence(VolumeId id, Uuid activation
   std::ignore = co_await update_volume(controller_.cache, id,
                                        [&](VolumeRecord& volume, Transaction&) -> Result<void> {
                                          if (has_activation(volume, activation_id))
-                                           volume.has_unconfirmed_fence = false;
+                                           volume.fences.is_unconfirmed = false;
                                          return {};
                                        });
 }

@@ -33,7 +33,7 @@ Result<void> show_volume(Invocation& invocation, ClusterSession& session,
   document.update({{"used_bytes", response.used_bytes},
                    {"unreachable_extents", response.unreachable_extent_count},
                    {"owner", convert_name_to_json(volume.owner)},
-                   {"fenced_owners", volume.fenced_owners},
+                   {"fenced_owners", volume.fences.owners},
                    {"connections", Json::array()}});
   std::string used = format_size(response.used_bytes);
   if (response.unreachable_extent_count > 0) {
@@ -46,7 +46,7 @@ Result<void> show_volume(Invocation& invocation, ClusterSession& session,
                                 {"Stripes", describe_stripes(volume)},
                                 {"Shared", volume.is_shared ? "yes" : "no"},
                                 {"Owner", volume.has_owner() ? volume.owner : "none"}};
-  for (const std::string& owner : volume.fenced_owners) rows.push_back({"Fenced", owner});
+  for (const std::string& owner : volume.fences.owners) rows.push_back({"Fenced", owner});
   for (const ConnectionInfo& connection : response.connections) {
     rows.push_back({"Connections", describe_connections(connection)});
     document["connections"].push_back({{"client", connection.client},
@@ -81,10 +81,10 @@ Result<void> fence_volume(Invocation& invocation, ClusterSession& session,
 Result<void> unfence_volume(Invocation& invocation, ClusterSession& session,
                             const OwnershipOptions& options) {
   const VolumeRecord volume = EVAC_TRY(fetch_volume(session, options.name));
-  if (std::ranges::count(volume.fenced_owners, options.owner) == 0) {
+  if (std::ranges::count(volume.fences.owners, options.owner) == 0) {
     return make_error(ErrorCode::not_found,
                       "'{}' is not among the fenced owners of volume '{}': [{}]", options.owner,
-                      volume.name, fmt::join(volume.fenced_owners, ", "));
+                      volume.name, fmt::join(volume.fences.owners, ", "));
   }
   EVAC_TRY(session.call_controller(
       UnfenceVolumeRequest{volume.id, options.owner, make_reference(volume)}));

@@ -17,7 +17,7 @@ Uuid get_activation_id(const VolumeRecord& volume) {
 
 void OwnershipMonitor::observe_commit() {
   const auto get_key = [](const VolumeRecord& volume) {
-    return std::tie(volume.owner, volume.fenced_owners, volume.generation,
+    return std::tie(volume.owner, volume.fences.owners, volume.generation,
                     volume.sessions.last_claim);
   };
   for (const auto& [id, volume] : map_.get_volumes()) {
@@ -69,7 +69,7 @@ bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
   for (size_t index = states.size(); index-- > cache.first_state_index;) {
     const VolumeRecord& volume = states[index].record;
     const SessionState& sessions = volume.sessions;
-    if (std::ranges::count(volume.fenced_owners, connection.host) > 0) return true;
+    if (std::ranges::count(volume.fences.owners, connection.host) > 0) return true;
     if (sessions.last_writer == connection.token.id ||
         std::ranges::count(connection.token.predecessors, sessions.last_writer) > 0) {
       // A claim of the cache shows that it was valid until then.

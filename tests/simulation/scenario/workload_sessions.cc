@@ -89,7 +89,7 @@ Task<Result<void>> Workload::transfer_ownership(const Client& client) {
       EVAC_CO_TRY(co_await controllers.call(ListVolumesRequest{}, kSessionRequestTimeout));
   const auto volume = std::ranges::find(listing.volumes, id, &VolumeRecord::id);
   if (volume == listing.volumes.end()) co_return {};
-  if (std::ranges::count(volume->fenced_owners, client.host) > 0) {
+  if (std::ranges::count(volume->fences.owners, client.host) > 0) {
     EVAC_CO_TRY(
         co_await controllers.call(UnfenceVolumeRequest{id, client.host}, kSessionRequestTimeout));
   }

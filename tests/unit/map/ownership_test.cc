@@ -101,14 +101,15 @@ TEST_F(OwnershipMachineTest, SuccessorTakesTheOwnershipOnceAtItsFirstWrite) {
 TEST_F(OwnershipMachineTest, MigrationKeepsOnlyTheExportNameOfTheWriterEligible) {
   volume.generation = volume.settled_generation = Generation{50};
   volume.owner = "a";
-  volume.old_host_caches.stored_value = {{TokenId{7}, Generation{51}}, {TokenId{8}, Generation{1}}};
-  volume.old_host_cache_history.stored_value.writer_id = TokenId{7};
+  volume.format3.host_caches.stored_value = {{TokenId{7}, Generation{51}},
+                                             {TokenId{8}, Generation{1}}};
+  volume.format3.host_cache_history.stored_value.writer_id = TokenId{7};
   migrate_volume_ownership(volume);
   const std::string expected = encode_value(volume);
   migrate_volume_ownership(volume);
   EXPECT_EQ(encode_value(volume), expected);
   EXPECT_FALSE(volume.is_settled());
-  EXPECT_TRUE(volume.has_unconfirmed_fence);
+  EXPECT_TRUE(volume.fences.is_unconfirmed);
   EXPECT_FALSE(is_eligible(volume, {kMigratedWriterToken, kInitialClaim}));
   EXPECT_FALSE(is_eligible(volume, {TokenId{8}, Generation{50}}));
   SessionIdentity session{{TokenId{7}, Generation{20}}, {}, "b"};
@@ -120,12 +121,12 @@ TEST_F(OwnershipMachineTest, MigrationKeepsOnlyTheExportNameOfTheWriterEligible)
 
 TEST_F(OwnershipMachineTest, MigrationKeepsACleanlyClosedWriterUnlessAnotherOwnerHasFollowedIt) {
   volume.generation = volume.settled_generation = Generation{50};
-  volume.old_former_owner.stored_value = "a";
-  volume.old_preceding_generation.stored_value = Generation{30};
-  volume.old_host_cache_history.stored_value.writer_id = TokenId{7};
+  volume.format3.former_owner.stored_value = "a";
+  volume.format3.preceding_generation.stored_value = Generation{30};
+  volume.format3.host_cache_history.stored_value.writer_id = TokenId{7};
   migrate_volume_ownership(volume);
   EXPECT_TRUE(volume.is_settled());
-  EXPECT_FALSE(volume.has_unconfirmed_fence);
+  EXPECT_FALSE(volume.fences.is_unconfirmed);
   EXPECT_TRUE(is_eligible(volume, {TokenId{8}, Generation{51}}));
   SessionIdentity session{{TokenId{7}, Generation{30}}, {}, "a"};
   EXPECT_EQ(open_session(session), refused);

@@ -81,29 +81,28 @@ TEST(StoredRecordsTest, DecodesDiskRecordOfFormat3) {
 }
 
 TEST(StoredRecordsTest, DecodesVolumeRecordOfFormat3) {
+  // `sessions` and `preceding_claim` are the results of migrate_volume_ownership.
   const VolumeRecord expected{.id = VolumeId{1},
                               .name = "v",
                               .size_bytes = 2,
                               .is_shared = true,
                               .state = VolumeState::trashed,
-                              .generation = Generation{4},
                               .creation_id = {5, 6},
-                              .owner = "o",
-                              .fenced_owners = {"f"},
-                              .settled_generation = Generation{7},
                               .trash_time_left = 9s,
                               .stripe_width = 10,
                               .stripe_unit_blocks = 11,
                               .reserved_bytes = 12,
                               .name_revision = Revision{13},
                               .is_layout_unknown = true,
-                              .origin = {Revision{14}, Revision{15}, 16},
+                              .generation = Generation{4},
+                              .settled_generation = Generation{7},
+                              .owner = "o",
                               .owner_addresses = {{"o", {{"c", "n"}}}},
-                              .has_unconfirmed_fence = true,
-                              .earlier_origins = {{Revision{28}, Revision{29}, 30}},
-                              // The results of migrate_volume_ownership.
-                              .generation_before_rebuilds = Generation{36},
-                              .sessions = {.last_claim = Generation{6}, .is_initialized = true}};
+                              .sessions = {.last_claim = Generation{6}, .is_initialized = true},
+                              .fences = {.owners = {"f"}, .is_unconfirmed = true},
+                              .rebuilds = {.origin = {Revision{14}, Revision{15}, 16},
+                                           .earlier_origins = {{Revision{28}, Revision{29}, 30}},
+                                           .preceding_claim = Generation{36}}};
   expect_stored_record(expected,
                        "0209000000010176020103040506000702016f0008030101660009020170000a0107000b"
                        "0108000c0580b4c4c321000d010a000e010b000f010c0010010d001101010012030e0f10"

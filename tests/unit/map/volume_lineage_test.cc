@@ -10,7 +10,7 @@ constexpr Revision kRevisionBase{100};
 
 VolumeRecord make_rebuilt_volume(VolumeState state) {
   VolumeRecord volume{.name = "scans", .state = state};
-  volume.origin = {Revision{10}, kRevisionBase, compute_access_digest(volume)};
+  volume.rebuilds.origin = {Revision{10}, kRevisionBase, compute_access_digest(volume)};
   return volume;
 }
 
@@ -52,15 +52,15 @@ TEST(VolumeLineageTest, MissedOwnerIsTakenUnlessTheVolumeHasHadALaterWriter) {
 
 TEST(VolumeLineageTest, MissedRenameIsMergedWithALaterFence) {
   VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
-  volume.fenced_owners = {"host"};
+  volume.fences.owners = {"host"};
   merge_copy(volume, "renamed", VolumeState::ready);
   EXPECT_EQ(volume.name, "renamed");
-  EXPECT_EQ(volume.fenced_owners, std::vector<std::string>{"host"});
+  EXPECT_EQ(volume.fences.owners, std::vector<std::string>{"host"});
 }
 
 TEST(VolumeLineageTest, MissedDeletionIsMergedWithALaterFence) {
   VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
-  volume.fenced_owners = {"host"};
+  volume.fences.owners = {"host"};
   merge_copy(volume, "scans", VolumeState::trashed);
   EXPECT_EQ(volume.state, VolumeState::trashed);
 }
@@ -68,11 +68,11 @@ TEST(VolumeLineageTest, MissedDeletionIsMergedWithALaterFence) {
 TEST(VolumeLineageTest, MissedUnfenceLiftsAFenceOnlyIfItCannotHaveBeenRepeated) {
   for (const uint64_t generation : {100, 105}) {
     VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
-    volume.fenced_owners = {"host"};
-    volume.origin.access_digest = compute_access_digest(volume);
+    volume.fences.owners = {"host"};
+    volume.rebuilds.origin.access_digest = compute_access_digest(volume);
     volume.sessions.last_claim = Generation{generation};
     merge_copy(volume, "scans", VolumeState::ready);
-    EXPECT_EQ(volume.fenced_owners.empty(), Revision{generation} == kRevisionBase);
+    EXPECT_EQ(volume.fences.owners.empty(), Revision{generation} == kRevisionBase);
   }
 }
 

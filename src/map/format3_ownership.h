@@ -31,4 +31,17 @@ struct OldHostCacheHistory {
   uint32_t unsettled_displacement_bound = 0;
 };
 
+struct Format3Ownership {
+  /// The owner that has released the volume, until it has the next one.
+  Reserved<std::string> former_owner;
+  /// The volume's generation when the latest owner followed another owner.
+  Reserved<Generation> preceding_generation;
+  Reserved<std::vector<OldHostCache>> host_caches;
+  Reserved<OldHostCacheHistory> host_cache_history;
+  ReservedTag challenge_count;
+  ReservedTag unfinished_generation;
+  ReservedTag earlier_unfinished_generation;
+  ReservedTag withdrawn_claims;
+};
+
 }  // namespace evac
