@@ -111,14 +111,23 @@ TEST_F(ClaimOrderTest, CancelledClaimLetsNoSiblingSupersedeALaterConnection) {
 }
 
 TEST_F(ClaimOrderTest, CancelledClaimLetsNoClosedSiblingReplaceALaterWrite) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection closed = co_await connect(gateway, "a");
     closed->set_write_gate({.probe_peer = []() -> Task<bool> { co_return false; }});
-    const Connection writing = co_await connect(other, "a");
     const Connection cancelled = co_await connect(gateway, "a");
+    co_await cancel_granted_claim(cancelled);
+    // The gateway's reports are lost, so the host's next open ends that writer.
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link("client", controller.get_host());
+    }
+    const std::unique_ptr<Network> network = fabric.create_network("remote");
+    VolumeClient remote(*network, {.controllers = cluster.get_controller_addresses()});
+    const Connection writing = co_await connect(remote, "a");
     EVAC_CO_TRY(co_await writing->write(0, make_block(1)));
-    EXPECT_FALSE(co_await run_with_timeout(1ms, cancelled->write(0, make_block(3))));
-    EXPECT_FALSE(co_await closed->write(0, make_block(2)));
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.unblock_link("client", controller.get_host());
+    }
+    EXPECT_THAT(co_await get_refusal(closed), HasSubstr("another writer"));
     EXPECT_EQ(co_await read_block(writing), 1);
     co_return {};
   });

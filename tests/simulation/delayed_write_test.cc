@@ -136,13 +136,12 @@ TEST_F(DelayedWriteTest, WriteThatHasTimedOutChangesNoLaterRead) {
     EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(1)));
     for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.latency = 2s});
     EXPECT_FALSE(co_await owner->write(0, make_block(kDelayedValue)));
-    const int first_value = co_await read_block(owner);
+    int first_value = co_await read_block(owner);
     for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.heal = true});
+    // A read times out for as long as it cannot decide the write.
+    while (first_value == -1) first_value = co_await read_block(owner);
     co_await sleep_for(10s);
-    const int second_value = co_await read_block(owner);
-    EXPECT_NE(second_value, -1);
-    // The first read can time out like the write.
-    EXPECT_THAT(first_value, testing::AnyOf(-1, second_value));
+    EXPECT_EQ(co_await read_block(owner), first_value);
     co_return {};
   });
 }
