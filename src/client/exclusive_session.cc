@@ -83,9 +83,6 @@ Task<Result<void>> ExclusiveSession::prepare_write(const Connection& connection)
           std::min(get_context().session_timeouts.refused_claim, get_context().io_timeout / 2);
       const Result<std::string> refusal =
           co_await run_with_timeout(timeout, run_refused_claim(get_now() + timeout));
-      if (!refusal && refusal.error().code == ErrorCode::permission_denied) {
-        co_return std::unexpected(refusal.error());
-      }
       if (refusal && !refusal->empty()) co_return make_error(ErrorCode::fenced, "{}", *refusal);
     }
     EVAC_CO_TRY(co_await acquire_claim());

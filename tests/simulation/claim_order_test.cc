@@ -29,7 +29,7 @@ TEST_F(ClaimOrderTest, OpenWithoutControllersSupersedesNoLaterConnection) {
     const Connection earlier = co_await connect_without_controllers(gateway);
     const Connection later = co_await connect(other, "a");
     EVAC_CO_TRY(co_await later->write(0, make_block(2)));
-    EXPECT_THAT(co_await get_refusal(earlier), HasSubstr("another writer"));
+    EXPECT_THAT(co_await get_refusal(earlier), HasSubstr("without a controller"));
     EVAC_CO_TRY(co_await later->write(0, make_block(3)));
     co_return {};
   });
@@ -150,9 +150,9 @@ TEST_F(ClaimOrderTest, GenerationOfAnotherHostCountsAsNoOwnRelease) {
     EVAC_CO_TRY(co_await foreign->write(0, make_block(2)));
     co_await foreign->close();
     const Connection owner = co_await connect(gateway, "a");
-    EXPECT_THAT(co_await get_refusal(outdated), HasSubstr("another writer"));
+    EXPECT_THAT(co_await get_refusal(outdated), HasSubstr("without a controller"));
     EVAC_CO_TRY(co_await owner->write(0, make_block(3)));
-    EXPECT_THAT(co_await get_refusal(outdated), HasSubstr("another writer"));
+    EXPECT_THAT(co_await get_refusal(outdated), HasSubstr("without a controller"));
     co_return {};
   });
 }
