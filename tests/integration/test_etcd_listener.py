@@ -59,7 +59,7 @@ def test_member_rejoins_after_the_listener_of_a_peer_has_failed(cluster):
     monitor_pid, peer_port = wait_for_monitor(member)
     cluster.kill_processes("etcd-1")
     fail_listener(member["pid"], peer_port)
-    wait_until(lambda: "once both other members answer" in read_log(cluster, "etcd-0"),
+    wait_until(lambda: "once a quorum of other members" in read_log(cluster, "etcd-0"),
                "the detection of the failure")
     cluster.create_volume("scans", "1MiB")
 
@@ -84,7 +84,7 @@ def test_monitor_keeps_its_connection_while_a_peer_is_paused(cluster):
     os.kill(peer_pid, signal.SIGSTOP)
     try:
         fail_listener(member["pid"], peer_port)
-        wait_until(lambda: read_log(cluster, "etcd-0").count("once both other members answer") >= 2,
+        wait_until(lambda: read_log(cluster, "etcd-0").count("once a quorum of other members") >= 2,
                    "a detection after the peer's timeout", timeout=60)
         cluster.stopped_names.add("etcd-0")
     finally:

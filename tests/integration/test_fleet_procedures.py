@@ -52,6 +52,40 @@ def test_authority_is_rotated_under_load(fleet, tmp_path):
     assert "unknown ca" in result.stderr
 
 
+def wait_for_etcd_members(fleet, member_count):
+    def count_members():
+        processes = fleet.run_json("process", "list")
+        return sum(process["up"] for process in processes if process["role"] == "etcd")
+
+    wait_until(lambda: count_members() == member_count, f"{member_count} etcd members")
+
+
+def test_etcd_grows_to_five_members_under_load(fleet):
+    added_machines = ["server-4", "spare-5"]
+    for machine in added_machines:
+        fleet.machine_roles[machine] += " etcd"
+    fleet.prepare_bundles()
+    contents = create_filled_volume(fleet, "kept", MIB)
+    with record_load(fleet, 2 * MIB) as load:
+        for machine in SERVERS[:3] + added_machines:
+            fleet.install_bundle(machine)
+        for machine in added_machines:
+            fleet.start_roles(machine, "etcd")
+        for machine in SERVERS[:3]:
+            fleet.stop_roles(machine, "controller")
+            fleet.start_roles(machine, "controller")
+            load.wait_for_progress(5)
+        wait_for_etcd_members(fleet, 5)
+        fleet.wait_until_healthy()
+    for machine in SERVERS + ["spare-5"]:
+        fleet.stop_roles(machine, "etcd")
+    for machine in SERVERS[1:] + ["spare-5"]:
+        fleet.start_roles(machine, "etcd")
+    wait_for_etcd_members(fleet, 4)
+    create_filled_volume(fleet, "later", MIB)
+    assert_contents(fleet.connect("kept"), contents)
+
+
 def test_controller_moves_to_another_machine_under_load(fleet):
     fleet.machine_roles["spare-5"] += " controller"
     fleet.prepare_bundles()

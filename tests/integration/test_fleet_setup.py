@@ -51,7 +51,7 @@ def test_inventory_is_read_as_users_save_it(tmp_path, text):
     (INVENTORY.replace("127.0.0.14", "127.0.0.014"), "row 5: address '127.0.0.014'"),
     (INVENTORY.replace("storage etcd", "storage,etcd"), "row 2: found 5 fields"),
     (INVENTORY.replace("gateway", "gatway"), "row 6: role 'gatway'"),
-    (INVENTORY.replace(" etcd", "", 1), "exactly 3 machines with the role etcd"),
+    (INVENTORY.replace(" etcd", "", 1), "3 or 5 machines with the role etcd"),
     (INVENTORY.encode("utf-16"), "expected UTF-8 CSV"),
 ], ids=lambda value: "" if len(value) > len(INVENTORY) / 2 else value)
 def test_ambiguous_inventory_is_refused(tmp_path, text, message):
@@ -70,6 +70,33 @@ def test_second_preparation_issues_only_what_has_changed(tmp_path):
     result = prepare_fleet(tmp_path, changed.replace("127.0.0.11", "127.0.0.18"), expected_status=1)
     assert "cannot change its etcd members" in result.stderr
     assert all(path.stat().st_mode & 0o077 == 0 for path in (tmp_path / "pki/bundles").iterdir())
+
+
+def list_etcd_machines(result):
+    return [member.partition("=")[0] for member in json.loads(result.stdout)["etcd_members"]]
+
+
+@pytest.mark.parametrize("inventory, expected", [
+    (INVENTORY.replace("rack-2", "rack-1"), "server-1 server-3 server-4 spare-5 spare-6"),
+    (INVENTORY.replace("rack-2", "rack-1").replace("rack-6", "rack-5"), "server-1 server-3 spare-5"),
+], ids=["five-racks", "four-racks"])
+def test_default_etcd_members_are_in_distinct_racks_and_stay(tmp_path, inventory, expected):
+    inventory = inventory.replace(" etcd", "")
+    result = prepare_fleet(tmp_path, inventory)
+    assert list_etcd_machines(result) == expected.split() and "Warning" not in result.stderr
+    set_up_machine(tmp_path, "spare-5", "--yes")
+    run_evac("run", "--check", tmp_path / "root/etc/evacstore/etcd.toml")
+    result = prepare_fleet(tmp_path, inventory + "added,127.0.0.17,rack-7,controller\n")
+    assert list_etcd_machines(result) == expected.split()
+
+
+def test_etcd_members_change_only_from_three_to_five(tmp_path):
+    assert "five machines in five of the 6 racks" in prepare_fleet(tmp_path, INVENTORY).stderr
+    grown = INVENTORY.replace("gateway", "gateway etcd")
+    replaced = grown.replace(" etcd", "", 1).replace("rack-4,storage", "rack-4,storage etcd")
+    assert "except from three to five" in prepare_fleet(tmp_path, replaced, expected_status=1).stderr
+    assert len(list_etcd_machines(prepare_fleet(tmp_path, grown))) == 5
+    assert "except from three to five" in prepare_fleet(tmp_path, INVENTORY, expected_status=1).stderr
 
 
 def test_setup_previews_and_then_selects_only_blank_devices(tmp_path):

@@ -1,7 +1,10 @@
 """A start of the whole cluster without one of its control machines."""
 
 import re
+import shutil
 from pathlib import Path
+
+import pytest
 
 from harness.cluster import MIB
 from harness.polling import wait_until
@@ -23,3 +26,27 @@ def test_status_names_the_command_that_starts_etcd_without_a_member(cluster):
     for name in cluster.list_process_names("storage") + cluster.list_process_names("gateway"):
         cluster.start_process(name)
     assert_contents(cluster.connect("volume"), contents)
+
+
+@pytest.mark.parametrize("has_empty_member", [False, True])
+def test_five_etcd_members_serve_without_a_rack_and_an_operator(start_cluster, has_empty_member):
+    cluster = start_cluster(servers=5, racks=5, etcd_members=5)
+    contents = create_filled_volume(cluster, "volume", 4 * MIB)
+    names = [name for role in ("etcd", "controller", "storage", "gateway")
+             for name in cluster.list_process_names(role)]
+    cluster.kill_processes(*names)
+    if has_empty_member:
+        shutil.rmtree(cluster.directory / "etcd-3/member")
+    for name in names:
+        if name not in ("etcd-0", "controller-0", "storage-0"):
+            cluster.start_process(name)
+
+    def find_volume():
+        return "volume" in cluster.run("volume", "list", expected_status=None).stdout.split()
+
+    wait_until(find_volume, "the volume in the map")
+    create_filled_volume(cluster, "later", MIB)
+    for name in ("etcd-0", "controller-0", "storage-0"):
+        cluster.start_process(name)
+    assert_contents(cluster.connect("volume"), contents)
+    cluster.wait_until_healthy()

@@ -6,6 +6,7 @@
 #include "config/config_table.h"
 #include "config/credentials.h"
 #include "config/fleet/bundle.h"
+#include "config/fleet/etcd_placement.h"
 #include "config/installed_revocations.h"
 #include "config/roles/role_config.h"
 #include "config/text_file.h"
@@ -84,39 +85,38 @@ class ConfigurationFormatter {
   std::string etcd_members_;
 };
 
-/// Completes `options`, and refuses a change of what a running cluster cannot change.
-Result<void> fix_settings(const fs::path& path, const std::vector<Machine>& machines,
+/// Completes `machines` and `options`, and refuses a change that a running cluster cannot make.
+Result<void> fix_settings(const fs::path& path, std::span<Machine> machines,
                           FleetOptions& options) {
-  std::vector<std::string> members;
-  for (const Machine& machine : machines) {
-    if (machine.has_role(kEtcdRole)) members.push_back(machine.name + "=" + machine.host);
-  }
-  Result<ConfigTable> table = ConfigTable::load_file(path);
-  if (!table && table.error().code == ErrorCode::not_found) {
-    options = {options.extent_size.value_or(ControllerOptions().extent_blocks * kBlockSize),
-               options.base_port.value_or(0)};
-    return write_text_file(
-        path, fmt::format("extent_size = {}\nbase_port = {}\netcd = {}\n", *options.extent_size,
-                          *options.base_port, quote_toml(members)));
-  }
-  if (!table) return std::unexpected(table.error());
-  uint64_t extent_size = 0;
-  uint64_t base_port = 0;
+  uint64_t extent_size =
+      options.extent_size.value_or(ControllerOptions().extent_blocks * kBlockSize);
+  uint64_t base_port = options.base_port.value_or(0);
   std::vector<std::string> fixed_members;
-  table->read_required("extent_size", extent_size, parse_extent_size);
-  table->read_required("base_port", base_port, make_integer_parser(0, UINT16_MAX));
-  table->read_list("etcd", fixed_members, parse_text);
-  EVAC_TRY(table->finish());
+  if (Result<ConfigTable> table = ConfigTable::load_file(path)) {
+    table->read_required("extent_size", extent_size, parse_extent_size);
+    table->read_required("base_port", base_port, make_integer_parser(0, UINT16_MAX));
+    table->read_list("etcd", fixed_members, parse_text);
+    EVAC_TRY(table->finish());
+  } else if (table.error().code != ErrorCode::not_found) {
+    return std::unexpected(table.error());
+  }
+  assign_etcd_roles(machines, fixed_members);
+  const std::vector<std::string> members = list_etcd_members(machines);
+  const auto is_kept = [&](const std::string& member) {
+    return std::ranges::count(members, member) > 0;
+  };
   if (options.extent_size.value_or(extent_size) != extent_size ||
-      options.base_port.value_or(base_port) != base_port || members != fixed_members) {
+      options.base_port.value_or(base_port) != base_port ||
+      !std::ranges::all_of(fixed_members, is_kept)) {
     return make_error(
         ErrorCode::conflict,
-        "a cluster cannot change its etcd members ({}), extent_size={} or ports; if no "
-        "machine has been set up yet, delete {}",
+        "a cluster cannot change its etcd members ({}) except from three to five, and cannot "
+        "change extent_size={} or its ports; if no machine has been set up yet, delete {}",
         fmt::join(fixed_members, " "), format_exact_size(extent_size), path.string());
   }
   options = {extent_size, base_port};
-  return {};
+  return write_text_file(path, fmt::format("extent_size = {}\nbase_port = {}\netcd = {}\n",
+                                           extent_size, base_port, quote_toml(members)));
 }
 
 /// Returns whether it has issued credentials.
@@ -180,8 +180,8 @@ Result<void> update_bundled_revocations(const fs::path& certificate_directory) {
   return {};
 }
 
-Result<size_t> prepare_fleet(const fs::path& certificate_directory,
-                             const std::vector<Machine>& machines, FleetOptions options) {
+Result<size_t> prepare_fleet(const fs::path& certificate_directory, std::vector<Machine>& machines,
+                             FleetOptions options) {
   const fs::path bundle_directory = certificate_directory / kBundleDirectoryName;
   EVAC_TRY(create_private_directory(certificate_directory));
   EVAC_TRY(fix_settings(certificate_directory / kFixedSettingsName, machines, options));

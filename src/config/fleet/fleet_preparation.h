@@ -18,10 +18,10 @@ struct FleetOptions {
 };
 
 /// Issues the credentials that the machines and the first operator lack, writes a bundle for each
-/// machine, and updates the client configurations in `certificate_directory`. Returns the number
-/// of credentials that it has issued.
+/// machine, and updates the client configurations in `certificate_directory`. Gives the role etcd
+/// to machines if none has it. Returns the number of credentials that it has issued.
 Result<size_t> prepare_fleet(const std::filesystem::path& certificate_directory,
-                             const std::vector<Machine>& machines, FleetOptions options);
+                             std::vector<Machine>& machines, FleetOptions options);
 
 /// Adds the revocations that `certificate_directory` records to its bundles.
 Result<void> update_bundled_revocations(const std::filesystem::path& certificate_directory);

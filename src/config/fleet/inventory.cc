@@ -133,16 +133,18 @@ Result<void> check_role_counts(const std::vector<Machine>& machines) {
     return std::ranges::count_if(machines,
                                  [&](const auto& machine) { return machine.has_role(role); });
   };
-  if (count_role(kEtcdRole) == kEtcdMemberCount && count_role(kControllerRole) > 0 &&
-      count_role(kStorageRole) >= kReplicaCount) {
+  const size_t etcd_count = count_role(kEtcdRole);
+  if ((etcd_count == 0 || is_valid_etcd_member_count(etcd_count)) &&
+      count_role(kControllerRole) > 0 && count_role(kStorageRole) >= kReplicaCount) {
     return {};
   }
   return make_error(ErrorCode::invalid_argument,
-                    "a cluster needs exactly {} machines with the role etcd, at least 1 with "
+                    "a cluster needs 3 or 5 machines with the role etcd (or none, for the "
+                    "default), at least 1 with "
                     "controller and at least {} with storage, but the column 'roles' gives {}, {} "
                     "and {}",
-                    kEtcdMemberCount, kReplicaCount, count_role(kEtcdRole),
-                    count_role(kControllerRole), count_role(kStorageRole));
+                    kReplicaCount, etcd_count, count_role(kControllerRole),
+                    count_role(kStorageRole));
 }
 
 }  // namespace

@@ -189,9 +189,9 @@ EtcdMemberOptions read_etcd_config(ConfigTable& table, const RoleConfig& common)
       member_table.reject_key("name", fmt::format("'{}' is listed twice", member.name));
     }
   }
-  if (options.members.size() != kEtcdMemberCount) {
-    table.reject_key("members", fmt::format("expected {} [[members]] tables, found {}",
-                                            kEtcdMemberCount, options.members.size()));
+  if (!is_valid_etcd_member_count(options.members.size())) {
+    table.reject_key("members", fmt::format("expected 3 or 5 [[members]] tables, found {}",
+                                            options.members.size()));
   } else if (!names.contains(options.name)) {
     table.reject_key("name", fmt::format("'{}' is not one of the members {}", options.name,
                                          fmt::join(names, ", ")));

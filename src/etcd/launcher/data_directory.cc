@@ -16,6 +16,7 @@ namespace {
 /// A killed predecessor holds the lock until the kernel has finished removing it.
 constexpr int kLockAttemptCount = 100;
 constexpr std::chrono::milliseconds kLockRetryDelay{20};
+constexpr std::string_view kFiveMembersPath = "member/five-members";
 
 }  // namespace
 
@@ -56,6 +57,17 @@ Result<std::string> DataDirectory::load_bootstrap_token() const {
   EVAC_TRY(create_private_directory(path.parent_path()));
   EVAC_TRY(write_text_file(path, token));
   return token;
+}
+
+Result<void> DataDirectory::record_five_members() const {
+  const std::filesystem::path path = path_ / kFiveMembersPath;
+  EVAC_TRY(create_private_directory(path.parent_path()));
+  return write_text_file(path, "");
+}
+
+bool DataDirectory::has_seen_five_members() const {
+  std::error_code ignored_error;
+  return std::filesystem::exists(path_ / kFiveMembersPath, ignored_error);
 }
 
 bool DataDirectory::take_force_start() const {

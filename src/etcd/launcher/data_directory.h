@@ -21,6 +21,10 @@ class DataDirectory {
   /// Returns a random token that lasts as long as etcd's files. Call it only for an empty member.
   Result<std::string> load_bootstrap_token() const;
 
+  /// Records, for as long as etcd's files last, that all five members have been voters.
+  Result<void> record_five_members() const;
+  bool has_seen_five_members() const;
+
   /// An operator creates this file to start a member without verification.
   std::filesystem::path get_force_start_path() const { return path_ / "force-start"; }
   /// Deletes that file, and returns whether it existed.

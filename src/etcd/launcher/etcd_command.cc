@@ -32,9 +32,9 @@ Result<std::string> find_executable(const std::string& name) {
 }
 
 Result<void> validate_members(const std::vector<EtcdMemberAddresses>& members) {
-  if (members.size() != kEtcdMemberCount) {
-    return make_error(ErrorCode::invalid_argument, "etcd needs {} members, got member_count={}",
-                      kEtcdMemberCount, members.size());
+  if (!is_valid_etcd_member_count(members.size())) {
+    return make_error(ErrorCode::invalid_argument, "etcd needs 3 or 5 members, got member_count={}",
+                      members.size());
   }
   std::set<std::string> values;
   for (const auto& [name, client_address, peer_address] : members) {
@@ -72,7 +72,9 @@ std::vector<std::string> build_arguments(const EtcdMemberOptions& options, const
   std::vector<std::string> cluster;
   cluster.reserve(options.members.size());
   for (const EtcdMemberAddresses& member : options.members) {
-    cluster.push_back(member.name + "=" + format_url(options, member.peer_address));
+    const std::string peer_url = format_url(options, member.peer_address);
+    if (!start.omitted_peer_urls.contains(peer_url))
+      cluster.push_back(member.name + "=" + peer_url);
   }
   const EtcdMemberAddresses& self = options.members.front();
   return {

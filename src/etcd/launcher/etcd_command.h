@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/time.h"
 #include "etcd/launcher/etcd_member.h"
 
@@ -17,6 +19,8 @@ struct EtcdStart {
   bool is_new_cluster = false;
   /// Gives a new cluster another id than an earlier one at the same addresses.
   std::string bootstrap_token;
+  /// The peer URLs of configured members that the cluster lacks, because it is still growing.
+  std::set<std::string> omitted_peer_urls;
 };
 
 /// Replaces the process with etcd. `options` are normalized. Returns only on failure.

@@ -11,7 +11,15 @@
 
 namespace evac {
 
-inline constexpr size_t kEtcdMemberCount = 3;
+inline constexpr size_t kSmallEtcdMemberCount = 3;
+/// Five members start after a power loss with one of them absent.
+inline constexpr size_t kLargeEtcdMemberCount = 5;
+
+constexpr bool is_valid_etcd_member_count(size_t member_count) {
+  return member_count == kSmallEtcdMemberCount || member_count == kLargeEtcdMemberCount;
+}
+
+constexpr size_t get_etcd_quorum(size_t member_count) { return member_count / 2 + 1; }
 
 /// The advertised "host:port" addresses of one etcd member.
 struct EtcdMemberAddresses {
@@ -28,7 +36,7 @@ struct EtcdMemberOptions {
   /// Local addresses to bind; empty for the advertised ones.
   std::string listen_client_address;
   std::string listen_peer_address;
-  /// All three members. Every member must have the same list.
+  /// All three or five members. Every member must have the same list.
   std::vector<EtcdMemberAddresses> members;
   /// Returns the `members` of the next start, which differ after a member's replacement. Optional.
   std::function<Result<std::vector<EtcdMemberAddresses>>()> reload_members;

@@ -55,16 +55,17 @@ Task<bool> has_listener_failed(Network& network, const PortPoller& port, const P
   co_return is_pending;
 }
 
-/// Without one of them, a restarted member would wait, and the cluster would lose its quorum.
+/// Without a quorum of them, a restarted member would wait, and the map would be unavailable.
 Task<bool> are_peers_responsive(Network& network, const EtcdMemberOptions& options) {
   const std::vector<EtcdMemberAddresses> members =
       options.reload_members ? options.reload_members().value_or(options.members) : options.members;
+  size_t responsive_count = 0;
   for (const EtcdMemberAddresses& member : members) {
     if (member.name == options.name) continue;
     HttpClient peer(network, member.peer_address);
-    if (!co_await run_with_timeout(kPeerTimeout, request_version(peer))) co_return false;
+    if (co_await run_with_timeout(kPeerTimeout, request_version(peer))) ++responsive_count;
   }
-  co_return true;
+  co_return responsive_count >= get_etcd_quorum(members.size());
 }
 
 Task<std::string> monitor_listener(Network& network, const EtcdMemberOptions& options,
@@ -73,8 +74,8 @@ Task<std::string> monitor_listener(Network& network, const EtcdMemberOptions& op
     if (!co_await has_listener_failed(network, port, other)) continue;
     if (co_await are_peers_responsive(network, options)) co_return port.address;
     log_message(LogLevel::error,
-                "etcd accepts no connection at address={}, and is restarted once both other "
-                "members answer on their peer ports",
+                "etcd accepts no connection at address={}, and is restarted once a quorum of other "
+                "members answers on its peer ports",
                 port.address);
   }
 }

@@ -2,14 +2,32 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "etcd/launcher/peer_probe.h"
-
 namespace evac {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
+/// The schemes unix and unixs name socket files, which do not exist.
+constexpr std::string_view kRemovalUrl = "unix://removal:0";
+constexpr std::string_view kReachableScheme = "http";
+constexpr std::string_view kMarkedScheme = "unix";
 
 }  // namespace
+
+MemberEntry decode_member_entry(const Json& member, std::string_view id_field) {
+  MemberEntry entry{.id = get_integer(member, id_field),
+                    .has_started = !get_text(member, "name").empty()};
+  for (const Json& url : get_array(member, "peerURLs")) {
+    if (!url.is_string()) continue;
+    if (url.get_string() == kRemovalUrl) {
+      entry.is_marked_for_removal = true;
+    } else {
+      entry.peer_url = url.get_string();
+    }
+  }
+  if (entry.is_marked_for_removal)
+    entry.peer_url.replace(0, kMarkedScheme.size(), kReachableScheme);
+  return entry;
+}
 
 Task<Result<Membership::Status>> Membership::read_members() {
   // Listing the alarms passes through the log, changes nothing and works on a full database.
@@ -23,13 +41,21 @@ Task<Result<Membership::Status>> Membership::read_members() {
   co_return status;
 }
 
+Task<Result<void>> Membership::mark_for_removal(MemberEntry member) {
+  member.peer_url.replace(0, kReachableScheme.size(), kMarkedScheme);
+  const Json request{{"ID", std::to_string(member.id)},
+                     {"peerURLs", boost::json::array{Json(kRemovalUrl), Json(member.peer_url)}}};
+  EVAC_CO_TRY(co_await call_member_api("update", boost::json::serialize(request)));
+  co_return {};
+}
+
 Task<Result<void>> Membership::remove_member(uint64_t member_id) {
   EVAC_CO_TRY(co_await call_member_api("remove", fmt::format(R"({{"ID":"{}"}})", member_id)));
   co_return {};
 }
 
-Task<Result<uint64_t>> Membership::add_member() {
-  const Json request{{"peerURLs", boost::json::array{Json(peer_url_)}}};
+Task<Result<uint64_t>> Membership::add_member(std::string peer_url) {
+  const Json request{{"peerURLs", boost::json::array{Json(peer_url)}}};
   const Json response =
       EVAC_CO_TRY(co_await call_member_api("add", boost::json::serialize(request)));
   co_return get_integer(get_field(response, "member"), "ID");

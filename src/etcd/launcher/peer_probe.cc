@@ -2,22 +2,26 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "etcd/launcher/membership.h"
 #include "runtime/task_scope.h"
 
 namespace evac {
 namespace {
 
 constexpr Duration kProbeTimeout = 1s;
-constexpr uint64_t kProbeFormatVersion = 1;
+constexpr uint64_t kProbeFormatVersion = 2;
 constexpr std::string_view kPositionHeader = "Evac-Launcher";
 
 std::string format_position(const StartEvidence& evidence) {
+  const auto& [log, bootstrap_token, has_seen_five_members] = evidence.own;
   return boost::json::serialize(Json{{"version", kProbeFormatVersion},
                                      {"name", evidence.name},
-                                     {"term", evidence.log.position.term},
-                                     {"index", evidence.log.position.index},
-                                     {"cluster_id", std::to_string(evidence.log.cluster_id)},
-                                     {"bootstrap_token", evidence.bootstrap_token}});
+                                     {"term", log.position.term},
+                                     {"index", log.position.index},
+                                     {"current_term", log.current_term},
+                                     {"cluster_id", std::to_string(log.cluster_id)},
+                                     {"bootstrap_token", bootstrap_token},
+                                     {"has_seen_five_members", has_seen_five_members}});
 }
 
 /// Returns false if `message` is not a position of `peer`.
@@ -26,9 +30,11 @@ bool record_position(const Json& message, PeerState& peer) {
       get_text(message, "name") != peer.name) {
     return false;
   }
-  peer.stopped_position = LogPosition{get_integer(message, "term"), get_integer(message, "index")};
-  peer.cluster_id = get_integer(message, "cluster_id");
-  peer.bootstrap_token = get_text(message, "bootstrap_token");
+  const LogSummary log{get_integer(message, "cluster_id"),
+                       {get_integer(message, "term"), get_integer(message, "index")},
+                       get_integer(message, "current_term")};
+  peer.report = MemberReport{log, std::string(get_text(message, "bootstrap_token")),
+                             get_flag(message, "has_seen_five_members")};
   return true;
 }
 
@@ -79,20 +85,15 @@ Task<void> probe_peer(HttpClient& client, const StartEvidence& evidence, PeerSta
       .headers = fmt::format("{}: {}\r\n", kPositionHeader, format_position(evidence))};
   const auto response = co_await run_with_timeout(kProbeTimeout, client.fetch(request));
   peer.running_view.reset();
+  peer.is_waiting = false;
   if (!response || response->status != 200) co_return;
   const Json message = parse_json(response->body).value_or(nullptr);
-  if (record_position(message, peer) || !message.is_array()) co_return;
+  peer.is_waiting = record_position(message, peer);
+  if (!message.is_array()) co_return;
   peer.running_view.emplace();
   for (const Json& member : message.get_array()) {
     peer.running_view->push_back(decode_member_entry(member, "id"));
   }
-}
-
-MemberEntry decode_member_entry(const Json& member, std::string_view id_field) {
-  const std::span<const Json> urls = get_array(member, "peerURLs");
-  const bool has_url = !urls.empty() && urls.front().is_string();
-  return {.id = get_integer(member, id_field),
-          .peer_url = has_url ? std::string(urls.front().get_string()) : ""};
 }
 
 }  // namespace evac

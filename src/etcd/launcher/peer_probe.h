@@ -14,9 +14,6 @@ Task<void> serve_probes(Listener& listener, StartEvidence& evidence);
 /// Updates `peer`, an element of `evidence.peers`, from one exchange with `client`'s address.
 Task<void> probe_peer(HttpClient& client, const StartEvidence& evidence, PeerState& peer);
 
-/// The peer port names the id field "id", and the gateway "ID".
-MemberEntry decode_member_entry(const Json& member, std::string_view id_field);
-
 /// Answers every request of an etcd client with an error that contains `describe_wait()`.
 Task<void> serve_wait_notices(Listener& listener, std::function<std::string()> describe_wait);
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,36 +12,49 @@ namespace evac {
 struct MemberEntry {
   uint64_t id = 0;
   std::string peer_url;
+  /// The member's etcd has published its name.
+  bool has_started = false;
+  /// See Membership::mark_for_removal.
+  bool is_marked_for_removal = false;
+
+  bool operator==(const MemberEntry&) const = default;
 };
 
-/// What a launcher knows about one of the other two members.
+/// What the launcher of a stopped member tells the other launchers.
+struct MemberReport {
+  LogSummary log;
+  /// The member's proposal, if it is empty.
+  std::string bootstrap_token;
+  /// The member has bootstrapped or joined a cluster of five.
+  bool has_seen_five_members = false;
+};
+
+/// What a launcher knows about another member.
 struct PeerState {
   std::string name;
   std::string peer_url;
-  /// The member's log, as its launcher last reported it to this launcher.
-  std::optional<LogPosition> stopped_position;
+  /// The last report of the member's launcher.
+  std::optional<MemberReport> report;
+  /// The member's launcher answered the last probe.
+  bool is_waiting = false;
   /// The member's view of the cluster, if its etcd answered the last probe.
   std::optional<std::vector<MemberEntry>> running_view;
-  /// Reported with `stopped_position`. Zero and empty from a launcher of an earlier release.
-  uint64_t cluster_id = 0;
-  std::string bootstrap_token;
 };
 
-/// What a launcher knows while the other two members have no quorum.
+/// What a launcher knows while the other members have no quorum.
 struct StartEvidence {
   std::string name;
-  LogSummary log;
-  std::array<PeerState, 2> peers;
+  MemberReport own;
+  /// All other configured members.
+  std::vector<PeerState> peers;
   /// A leader that was running when this launcher started has stepped down by now. It would
   /// otherwise count on the entries that this member acknowledged before a rollback.
   bool has_leader_expired = false;
-  /// This member's proposal, if it is empty.
-  std::string bootstrap_token;
 };
 
 enum class StartDecision : uint8_t {
   wait,
-  /// All three members are empty.
+  /// All members are empty.
   bootstrap,
   /// Start with the present data directory.
   resume,
@@ -52,8 +64,8 @@ enum class StartDecision : uint8_t {
 /// every quorum of started members includes one with all committed entries; see docs/etcd.md.
 StartDecision decide_start(const StartEvidence& evidence);
 
-/// Returns the token from which all three members derive the id of a new cluster: that of the first
-/// by name. It is empty if a launcher of an earlier release takes part.
+/// Returns the token from which all members derive the id of a new cluster: that of the first by
+/// name. Precondition: `decide_start` has returned `bootstrap`.
 std::string choose_bootstrap_token(const StartEvidence& evidence);
 
 }  // namespace evac

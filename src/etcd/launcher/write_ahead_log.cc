@@ -72,6 +72,7 @@ class LogScanner {
   LogSummary get_summary() const {
     LogSummary summary = summary_;
     summary.position = std::max(summary.position, committed_snapshot_);
+    summary.current_term = std::max(summary.current_term, summary.position.term);
     if (summary.position.term <= 1) summary.position = {};
     return summary;
   }
@@ -85,8 +86,10 @@ class LogScanner {
       summary_.position = {message.integers[2], message.integers[3]};
     } else if (type == RecordType::snapshot) {
       last_snapshot_ = {message.integers[2], message.integers[1]};
-    } else if (type == RecordType::state && last_snapshot_.index <= message.integers[3]) {
+    } else if (type == RecordType::state) {
+      summary_.current_term = message.integers[1];
       // etcd ignores a snapshot beyond the recorded commit index.
+      if (last_snapshot_.index > message.integers[3]) return;
       committed_snapshot_ = std::max(committed_snapshot_, last_snapshot_);
     }
   }

@@ -20,6 +20,8 @@ struct LogSummary {
   /// Zero if there is no log.
   uint64_t cluster_id = 0;
   LogPosition position;
+  /// The highest term in which the member can have voted.
+  uint64_t current_term = 0;
 };
 
 /// Reads the write-ahead log of a stopped etcd 3.4 member, up to its first invalid record.

@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The write-ahead logs that the three etcd members preallocate, and their databases.
-constexpr uint64_t kEtcdSpace = 400 * kMiB;
+/// The write-ahead log that an etcd member preallocates, and its database.
+constexpr uint64_t kEtcdMemberSpace = 133 * kMiB;
 
 struct UpOptions {
   /// The values given on the command line, by the key of their field.
@@ -76,14 +76,15 @@ Result<void> check_new_directory(const ClusterLayout& layout) {
   const ClusterOptions& options = layout.get_options();
   const uint64_t disk_count = uint64_t{options.server_count} * options.disks_per_server;
   const uint64_t available_bytes = fs::space(directory, error).available;
-  if (available_bytes < kEtcdSpace ||
+  const uint64_t etcd_bytes = options.etcd_member_count * kEtcdMemberSpace;
+  if (available_bytes < etcd_bytes ||
       (!options.has_compact_disks &&
-       options.disk_size > (available_bytes - kEtcdSpace) / disk_count)) {
+       options.disk_size > (available_bytes - etcd_bytes) / disk_count)) {
     return make_error(ErrorCode::no_space,
                       "not enough space in {}: {} disks of {} and {} for etcd do not fit in the {} "
                       "available; reduce --disk-size",
                       directory.string(), disk_count, format_size(options.disk_size),
-                      format_size(kEtcdSpace), format_size(available_bytes));
+                      format_size(etcd_bytes), format_size(available_bytes));
   }
   if (::chmod(directory.c_str(), S_IRWXU) == 0) return {};
   const int error_number = errno;

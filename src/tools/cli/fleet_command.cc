@@ -1,5 +1,6 @@
 #include <map>
 
+#include "config/fleet/etcd_placement.h"
 #include "config/fleet/fleet_preparation.h"
 #include "config/roles/role_config.h"
 #include "config/text_file.h"
@@ -20,21 +21,19 @@ struct PrepareOptions {
 Result<std::vector<Machine>> load_inventory(const std::string& path) {
   auto machines = parse_inventory(EVAC_TRY(read_text_file(path, kMaximumInventorySize)));
   if (!machines) return make_error(machines.error().code, "{}: {}", path, machines.error().message);
-  std::set<std::string> etcd_racks;
-  for (const Machine& machine : *machines) {
-    if (machine.has_role(kEtcdRole) && !machine.rack.empty() &&
-        !etcd_racks.insert(machine.rack).second) {
-      print_diagnostic("Warning: the rack '{}' has two etcd members, so its outage stops the map\n",
-                       machine.rack);
-    }
-  }
   return machines;
+}
+
+void print_etcd_warning(std::span<const Machine> machines) {
+  if (const auto warning = check_etcd_racks(machines)) print_diagnostic("Warning: {}\n", *warning);
 }
 
 Result<void> show_inventory(Invocation& invocation, const PrepareOptions& options) {
   Json document = Json::array();
   std::vector<TableRow> rows = {{"NAME", "ADDRESS", "RACK", "ROLES"}};
-  for (const auto& [name, host, rack, roles] : EVAC_TRY(load_inventory(options.inventory_path))) {
+  const std::vector<Machine> machines = EVAC_TRY(load_inventory(options.inventory_path));
+  print_etcd_warning(machines);
+  for (const auto& [name, host, rack, roles] : machines) {
     document.push_back({{"name", name}, {"address", host}, {"rack", rack}, {"roles", roles}});
     rows.push_back({name, host, rack, fmt::to_string(fmt::join(roles, " "))});
   }
@@ -43,20 +42,24 @@ Result<void> show_inventory(Invocation& invocation, const PrepareOptions& option
 }
 
 Result<void> prepare_bundles(Invocation& invocation, const PrepareOptions& options) {
-  const std::vector<Machine> machines = EVAC_TRY(load_inventory(options.inventory_path));
+  std::vector<Machine> machines = EVAC_TRY(load_inventory(options.inventory_path));
   const std::filesystem::path directory = options.directory;
   const size_t issued_count = EVAC_TRY(prepare_fleet(directory, machines, options.fleet));
+  print_etcd_warning(machines);
+  const std::vector<std::string> etcd_members = list_etcd_members(machines);
   const std::string bundle_directory = directory / kBundleDirectoryName;
   const std::string cluster_path = directory / kFirstOperatorName;
-  print_result(
-      invocation,
-      {{"machine_count", machines.size()},
-       {"issued_count", issued_count},
-       {"bundle_directory", bundle_directory},
-       {"cluster", cluster_path}},
-      fmt::format("Issued {} credentials, and wrote {} bundles to {}\nRun `evac setup` with "
-                  "its bundle on each machine, then use `--cluster {}`",
-                  issued_count, machines.size(), bundle_directory, cluster_path));
+  print_result(invocation,
+               {{"machine_count", machines.size()},
+                {"issued_count", issued_count},
+                {"etcd_members", etcd_members},
+                {"bundle_directory", bundle_directory},
+                {"cluster", cluster_path}},
+               fmt::format("Issued {} credentials, and wrote {} bundles to {}\netcd members: {}\n"
+                           "Run `evac setup` with "
+                           "its bundle on each machine, then use `--cluster {}`",
+                           issued_count, machines.size(), bundle_directory,
+                           fmt::join(etcd_members, " "), cluster_path));
   return {};
 }
 

@@ -4,7 +4,6 @@
 #include "config/credentials.h"
 #include "config/text_file.h"
 #include "config/units.h"
-#include "etcd/launcher/etcd_member.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -56,7 +55,7 @@ Result<void> write_if_missing(const std::filesystem::path& path, std::string_vie
 
 ClusterLayout::ClusterLayout(std::filesystem::path directory, const ClusterOptions& options)
     : directory_(std::move(directory)), options_(options) {
-  for (uint32_t index = 0; index < kEtcdMemberCount; ++index) {
+  for (uint32_t index = 0; index < options.etcd_member_count; ++index) {
     add_process("etcd", index, kEtcdPortOffset + 2 * index, 2);
   }
   for (uint32_t index = 0; index < kControllerCount; ++index) {

@@ -62,6 +62,8 @@ std::span<const ClusterOptionField> get_cluster_option_fields() {
                  &Options::extent_size, parse_extent_size, format_exact_size),
       make_integer_field("gateways", "N", "NBD gateways", &Options::gateway_count, 0,
                          kMaximumGatewayCount),
+      make_integer_field("etcd_members", "3|5", "Members of etcd", &Options::etcd_member_count,
+                         kSmallEtcdMemberCount, kLargeEtcdMemberCount),
       make_integer_field("base_port", "PORT", "First of the cluster's 500 loopback ports",
                          &Options::base_port, 1, UINT16_MAX),
       make_integer_field(
@@ -90,6 +92,10 @@ Result<void> resolve_cluster_options(ClusterOptions& options) {
     return make_error(ErrorCode::invalid_argument,
                       "--servers {} is too few: the {} copies of a block need at least {} servers",
                       options.server_count, kReplicaCount, kReplicaCount);
+  }
+  if (!is_valid_etcd_member_count(options.etcd_member_count)) {
+    return make_error(ErrorCode::invalid_argument, "--etcd-members {} is neither 3 nor 5",
+                      options.etcd_member_count);
   }
   if (options.rack_count > options.server_count) {
     return make_error(ErrorCode::invalid_argument, "--racks {} is above --servers {}",

@@ -20,6 +20,7 @@ struct ClusterOptions {
   DiskModel disk_model = DiskModel::none;
   uint64_t extent_size = 4 * kMiB;
   uint32_t gateway_count = 2;
+  uint32_t etcd_member_count = kSmallEtcdMemberCount;
   /// Below the range from which Linux assigns the ports of outgoing connections.
   uint32_t base_port = 10800;
   /// Shards of each storage server; 0 selects get_default_shard_count.

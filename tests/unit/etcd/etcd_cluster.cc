@@ -25,8 +25,11 @@ namespace {
 
 }  // namespace
 
-EtcdClusterTest::EtcdClusterTest() {
-  for (size_t index = 0; index < kMemberCount; ++index) {
+EtcdClusterTest::EtcdClusterTest(size_t member_count) { configure_members(member_count); }
+
+void EtcdClusterTest::configure_members(size_t member_count) {
+  pids_.resize(member_count);
+  for (size_t index = common_options.members.size(); index < member_count; ++index) {
     common_options.members.push_back(
         {fmt::format("etcd-{}", index), find_free_address(), find_free_address()});
   }
@@ -34,7 +37,7 @@ EtcdClusterTest::EtcdClusterTest() {
 
 EtcdClusterTest::~EtcdClusterTest() {
   kill_cluster();
-  for (size_t index = 0; HasFailure() && index < kMemberCount; ++index) {
+  for (size_t index = 0; HasFailure() && index < pids_.size(); ++index) {
     const std::string log = read_log(index);
     fmt::print("etcd-{}:\n{}\n", index, log.substr(log.size() - std::min(log.size(), kKiB)));
   }
@@ -86,7 +89,7 @@ void EtcdClusterTest::start_unguarded_member(size_t index) {
 
 void EtcdClusterTest::start_cluster() {
   std::vector<std::string> addresses;
-  for (size_t index = 0; index < kMemberCount; ++index) {
+  for (size_t index = 0; index < pids_.size(); ++index) {
     start_member(index);
     addresses.push_back(common_options.members[index].client_address);
   }
@@ -104,8 +107,8 @@ void EtcdClusterTest::kill_member(size_t index) {
 }
 
 void EtcdClusterTest::kill_cluster() {
-  for (size_t index = 0; index < kMemberCount; ++index) signal_member(index, SIGKILL);
-  for (size_t index = 0; index < kMemberCount; ++index) kill_member(index);
+  for (size_t index = 0; index < pids_.size(); ++index) signal_member(index, SIGKILL);
+  for (size_t index = 0; index < pids_.size(); ++index) kill_member(index);
 }
 
 bool EtcdClusterTest::has_exited(size_t index) {
@@ -129,7 +132,7 @@ Result<Json> EtcdClusterTest::call_member(size_t index, const HttpRequest& reque
 }
 
 void EtcdClusterTest::wait_until_complete() {
-  for (size_t index = 0; index < kMemberCount; ++index) {
+  for (size_t index = 0; index < pids_.size(); ++index) {
     wait_until(
         [&] { return call_member(index, {"/v3/kv/range", R"({"key":"AA=="})"}).has_value(); });
   }
@@ -138,7 +141,7 @@ void EtcdClusterTest::wait_until_complete() {
 size_t EtcdClusterTest::find_leader() {
   size_t index = 0;
   wait_until([&] {
-    index = (index + 1) % kMemberCount;
+    index = (index + 1) % pids_.size();
     const Result<Json> status = call_member(index, {"/v3/maintenance/status", "{}"});
     return status &&
            get_integer(*status, "leader") == get_integer(get_field(*status, "header"), "member_id");

@@ -15,14 +15,16 @@
 
 namespace evac {
 
-/// Three real etcd members on loopback, each started through run_etcd_member in a child process.
+/// Real etcd members on loopback, each started through run_etcd_member in a child process.
 class EtcdClusterTest : public testing::Test {
  protected:
   static constexpr size_t kMemberCount = 3;
 
-  EtcdClusterTest();
+  explicit EtcdClusterTest(size_t member_count = kMemberCount);
   ~EtcdClusterTest() override;
 
+  /// Extends the configuration of the members that start afterwards.
+  void configure_members(size_t member_count);
   EtcdMemberOptions get_options(size_t index) const;
   std::filesystem::path get_data_directory(size_t index) const;
   std::string read_log(size_t index) const;
@@ -41,7 +43,7 @@ class EtcdClusterTest : public testing::Test {
   void restore_data(size_t index) const;
 
   Result<Json> call_member(size_t index, const HttpRequest& request);
-  /// Waits until all three members are voters and serve linearizable reads.
+  /// Waits until all configured members are voters and serve linearizable reads.
   void wait_until_complete();
   size_t find_leader();
 
@@ -62,7 +64,7 @@ class EtcdClusterTest : public testing::Test {
  private:
   void fork_member(size_t index, const std::function<Error()>& run_member);
 
-  std::array<pid_t, kMemberCount> pids_{};
+  std::vector<pid_t> pids_;
 };
 
 }  // namespace evac

@@ -1,0 +1,79 @@
+#include "etcd/launcher/rejoin_plan.h"
+
+#include <algorithm>
+
+#include "etcd/launcher/etcd_member.h"
+
+namespace evac {
+namespace {
+
+using Action = RejoinStep::Action;
+
+const MemberEntry* find_member(const RejoinEvidence& evidence, const std::string& peer_url) {
+  const auto member = std::ranges::find(evidence.members, peer_url, &MemberEntry::peer_url);
+  return member != evidence.members.end() ? &*member : nullptr;
+}
+
+/// A joining etcd exits if the first peer that it reaches lists other members than its arguments.
+/// Two that join together wait for each other's version forever, so they start in URL order.
+bool can_start(const RejoinEvidence& evidence) {
+  return std::ranges::all_of(evidence.peers, [&](const PeerState& peer) {
+    const MemberEntry* member = find_member(evidence, peer.peer_url);
+    if (member == nullptr) return !peer.is_waiting || evidence.is_membership_idle;
+    if (peer.running_view) {
+      return std::ranges::is_permutation(*peer.running_view, evidence.members, {}, &MemberEntry::id,
+                                         &MemberEntry::id);
+    }
+    if (member->has_started) return true;
+    return peer.is_waiting ? peer.peer_url > evidence.own_peer_url : evidence.is_membership_idle;
+  });
+}
+
+/// True if a change could make the etcd of another member exit, or its launcher start over.
+bool is_peer_joining(const RejoinEvidence& evidence, bool counts_launchers) {
+  return !evidence.is_membership_idle &&
+         std::ranges::any_of(evidence.peers, [&](const PeerState& peer) {
+           const MemberEntry* member = find_member(evidence, peer.peer_url);
+           return member != nullptr && !member->has_started &&
+                  (counts_launchers || !peer.is_waiting);
+         });
+}
+
+/// Adds the fifth voter in place of its launcher, once that has had the time to do so.
+RejoinStep plan_missing_peer(const RejoinEvidence& evidence) {
+  for (const PeerState& peer : evidence.peers) {
+    if (evidence.is_membership_idle && find_member(evidence, peer.peer_url) == nullptr) {
+      return {Action::add, {.peer_url = peer.peer_url}};
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+RejoinStep plan_rejoin_step(const RejoinEvidence& evidence) {
+  const MemberEntry* own = find_member(evidence, evidence.own_peer_url);
+  if (own == nullptr) {
+    if (is_peer_joining(evidence, false)) return {};
+    return {Action::add, {.peer_url = evidence.own_peer_url}};
+  }
+  const bool has_four_voters = evidence.members.size() == kLargeEtcdMemberCount - 1;
+  const auto marked = std::ranges::find_if(evidence.members, &MemberEntry::is_marked_for_removal);
+  if (marked != evidence.members.end()) {
+    return has_four_voters ? plan_missing_peer(evidence) : RejoinStep{Action::remove, *marked};
+  }
+  if (own->id == evidence.added_id) return {can_start(evidence) ? Action::start : Action::wait};
+  if (has_four_voters) return plan_missing_peer(evidence);
+  if (is_peer_joining(evidence, true)) return {};
+  return {Action::mark_for_removal, *own};
+}
+
+bool can_reach_quorum(const RejoinEvidence& evidence) {
+  const size_t running_count = std::ranges::count_if(evidence.peers, [&](const PeerState& peer) {
+    return peer.running_view && find_member(evidence, peer.peer_url) != nullptr;
+  });
+  const bool is_member = find_member(evidence, evidence.own_peer_url) != nullptr;
+  return running_count >= get_etcd_quorum(evidence.members.size() + (is_member ? 0 : 1));
+}
+
+}  // namespace evac

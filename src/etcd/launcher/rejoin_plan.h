@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+
+#include "etcd/launcher/start_decision.h"
+
+namespace evac {
+
+/// What a launcher knows after the other members have committed an entry.
+struct RejoinEvidence {
+  std::string own_peer_url;
+  /// The voters after that entry. The machine that this member replaces has `own_peer_url` here.
+  std::vector<MemberEntry> members;
+  std::span<const PeerState> peers;
+  /// The id that this launcher has added for itself, or 0.
+  uint64_t added_id = 0;
+  /// `members` has not changed for so long that no other launcher is about to take a step.
+  bool is_membership_idle = false;
+};
+
+struct RejoinStep {
+  enum class Action : uint8_t { wait, mark_for_removal, remove, add, start };
+
+  Action action = Action::wait;
+  /// The id to mark or remove, or the peer URL to add.
+  MemberEntry member;
+};
+
+/// Returns the next step toward a new id for this member. Any number of launchers can take their
+/// steps in any order, and a cluster of five never has fewer than four voters: only the one marked
+/// member is removed, and not from a cluster of four. Every commit thus stays on three disks.
+RejoinStep plan_rejoin_step(const RejoinEvidence& evidence);
+
+/// True if a quorum of the cluster with this member answers on the peer ports. An empty member
+/// could not start otherwise, and a fourth voter would stop the cluster.
+bool can_reach_quorum(const RejoinEvidence& evidence);
+
+}  // namespace evac
