@@ -18,6 +18,8 @@ struct DeviceProperties {
   uint32_t queue_depth = 1;
   /// A simulated disk that stores benchmark data as its headers, which encryption would prevent.
   bool is_compact = false;
+  /// A host-managed SMR or ZNS drive, whose zones accept only sequential writes.
+  bool is_host_managed = false;
 };
 
 inline uint64_t get_total_size(const std::vector<Buffer>& buffers) {

@@ -154,6 +154,7 @@ Result<DeviceProperties> read_properties(int descriptor, const DeviceOptions& op
     if (::ioctl(descriptor, BLKGETSIZE64, &properties.size_bytes) != 0) {
       return make_file_error("read the size of", path);
     }
+    properties.is_host_managed = read_queue_attribute(status.st_rdev, "zoned") == "host-managed";
   } else if (!S_ISREG(status.st_mode)) {
     return make_error(ErrorCode::invalid_argument,
                       "the disk path={} is neither a regular file nor a block device", path);
@@ -216,6 +217,8 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
   const int descriptor = file.descriptor->get();
   file.properties = EVAC_TRY(read_properties(descriptor, options));
   EVAC_TRY(lock_file(descriptor, path));
+  struct stat status{};
+  file.is_block_device = ::fstat(descriptor, &status) == 0 && S_ISBLK(status.st_mode);
   if (const auto size = options.simulation_model ? read_compact_size(descriptor) : std::nullopt) {
     file.properties.size_bytes = *size;
     file.properties.is_compact = true;
@@ -234,6 +237,14 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
   EVAC_TRY(flush_in_isolation(descriptor, path));
   if (!file.is_in_memory) evict_cached_pages(descriptor, 0, file.properties.size_bytes);
   return file;
+}
+
+bool is_device_removed(const DiskFile& file) {
+  uint64_t size_bytes = 0;
+  if (!file.is_block_device || ::ioctl(file.descriptor->get(), BLKGETSIZE64, &size_bytes) != 0) {
+    return false;
+  }
+  return size_bytes == 0;
 }
 
 void evict_cached_pages(int descriptor, uint64_t offset, uint64_t size) {

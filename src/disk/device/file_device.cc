@@ -65,6 +65,8 @@ Task<Result<void>> FileDevice::write_volatile(uint64_t offset, std::vector<Buffe
 Task<Result<void>> FileDevice::flush() { return flush_group_.flush_volatile_writes(); }
 
 HealthSample FileDevice::get_health_sample() {
+  // An idle disk has no request that could fail.
+  is_dead_ |= is_device_removed(file_);
   return smart_monitor_ ? smart_monitor_->get_latest_sample()
                         : HealthSample{.time = get_wall_time()};
 }
@@ -91,7 +93,7 @@ Task<Result<void>> FileDevice::execute_transfer(FileOperation operation, uint64_
   if (std::cmp_equal(*transfer->result, size)) co_return {};
   // A short transfer means that the file has been truncated or its file system is full.
   const int error_number = *transfer->result < 0 ? static_cast<int>(-*transfer->result) : EIO;
-  is_dead_ |= is_device_gone(error_number);
+  is_dead_ |= is_device_gone(error_number) || is_device_removed(file_);
   co_return make_system_error(
       ErrorCode::io_error,
       fmt::format("{} failed: offset={} size={}", get_operation_name(operation), offset, size),

@@ -61,6 +61,7 @@ std::string find_refusal(const json& device) {
     const std::string type = get_text(device, field);
     if (!type.empty()) return fmt::format("has a signature of type={}", type);
   }
+  if (get_text(device, "zoned") == "host-managed") return "has host-managed zones";
   return get_flag(device, "ro") ? "read-only" : "";
 }
 
@@ -133,7 +134,7 @@ Result<Devices> list_block_devices(const std::vector<std::string>& paths) {
       "--json",
       "--bytes",
       "--output",
-      "NAME,PATH,TYPE,SIZE,MODEL,SERIAL,RO,RM,TRAN,SUBSYSTEMS,MOUNTPOINT,FSTYPE,PTTYPE",
+      "NAME,PATH,TYPE,SIZE,MODEL,SERIAL,RO,RM,TRAN,SUBSYSTEMS,MOUNTPOINT,FSTYPE,PTTYPE,ZONED",
       "--"};
   arguments.insert(arguments.end(), paths.begin(), paths.end());
   const std::string output =

@@ -238,6 +238,10 @@ Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
   if (disk.superblock)
     co_return make_error(ErrorCode::retry, "a disk has just appeared at the path");
   const DeviceProperties& properties = disk.device->get_properties();
+  if (properties.is_host_managed) {
+    co_return make_error(ErrorCode::not_found,
+                         "the device has host-managed zones, which accept no random writes");
+  }
   store::Superblock& superblock = disk.superblock.emplace(
       store::make_superblock(shard_.view.get_cluster().id, shard_.view.get_cluster().extent_blocks,
                              properties.size_bytes));

@@ -54,6 +54,13 @@ TEST(DeviceDiscoveryTest, RefusesDrivesThatMayBeInUse) {
                   Pair("/dev/sdf", "has a signature of type=gpt"), Pair("/dev/sdg", "read-only")));
 }
 
+TEST(DeviceDiscoveryTest, RefusesDriveWithoutRandomWritesEvenIfNamed) {
+  EXPECT_THAT(list_refusals({make_drive("sda", {{"zoned", "host-managed"}}),
+                             make_drive("sdb", {{"zoned", "host-aware"}})},
+                            true),
+              ElementsAre(Pair("/dev/sda", "has host-managed zones"), Pair("/dev/sdb", "")));
+}
+
 TEST(DeviceDiscoveryTest, UsesRemoteRemovableAndVirtualDevicesOnlyIfNamed) {
   const std::vector<json> drives = {
       make_drive("sda", {{"tran", "iscsi"}}), make_drive("sdb", {{"rm", true}}),
