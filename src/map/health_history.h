@@ -24,9 +24,13 @@ struct FaultHistory {
 
 /// The telemetry at the time of an operator's `undrain`.
 struct Acknowledgement {
+  static constexpr size_t kPositionalFieldCount = 2;
+
   /// Indexed like kMediaCounters.
   std::array<uint64_t, kMediaCounterCount> counters{};
   uint8_t alarms = 0;
+  /// Indexed like kLevelCounters.
+  std::array<uint64_t, kLevelCounterCount> levels{};
 };
 
 /// Everything that the scorer remembers about one disk. It is stored in the map, so it is a small

@@ -38,6 +38,8 @@ enum DeviceAlarm : uint8_t {
 
 /// One reading of a disk's telemetry. An absent value is unknown, not zero.
 struct HealthSample {
+  static constexpr size_t kPositionalFieldCount = 8;
+
   bool has_telemetry() const {
     return reallocated_sectors || uncorrectable_errors || pending_sectors ||
            offline_uncorrectable_sectors || alarms;
@@ -56,6 +58,13 @@ struct HealthSample {
   std::optional<uint64_t> offline_uncorrectable_sectors;
   /// A set of DeviceAlarm bits.
   std::optional<uint8_t> alarms;
+  /// Since the last extended self-test that passed.
+  std::optional<uint64_t> failed_self_tests;
+  /// 100 minus NVMe's available spare.
+  std::optional<uint64_t> used_spare_percent;
+  /// From Seagate's FARM log, which can count what the attributes do not show.
+  std::optional<uint64_t> farm_reallocated_sectors;
+  std::optional<uint64_t> farm_unrecoverable_errors;
 
   bool operator==(const HealthSample&) const = default;
 };
@@ -73,6 +82,20 @@ inline constexpr std::array<MediaCounter, kMediaCounterCount> kMediaCounters = {
     {&HealthSample::uncorrectable_errors, 187, "uncorrectable errors"},
     {&HealthSample::pending_sectors, 197, "pending sectors"},
     {&HealthSample::offline_uncorrectable_sectors, 198, "offline uncorrectable sectors"},
+}};
+
+/// A counter without field data to fit weights to. Only its level counts.
+struct LevelCounter {
+  std::optional<uint64_t> HealthSample::* field;
+  const char* name;
+};
+
+inline constexpr size_t kLevelCounterCount = 4;
+inline constexpr std::array<LevelCounter, kLevelCounterCount> kLevelCounters = {{
+    {&HealthSample::farm_reallocated_sectors, "reallocated sectors in the FARM log"},
+    {&HealthSample::farm_unrecoverable_errors, "unrecoverable errors in the FARM log"},
+    {&HealthSample::failed_self_tests, "failed self-tests"},
+    {&HealthSample::used_spare_percent, "percent of the spare capacity used"},
 }};
 
 }  // namespace evac

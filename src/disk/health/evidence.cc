@@ -12,6 +12,9 @@ namespace {
 constexpr double kFaultErrorLimit = 7.5;
 constexpr double kFaultIntervalLimit = 3.5;
 constexpr double kAlarmEvidence = 2.5;
+/// One failed self-test can be one bad sector, which flags no disk.
+constexpr double kFailedSelfTestLimit = 3;
+constexpr double kUsedSparePercentLimit = 80;
 
 double get_level(const HealthHistory& history, size_t counter_index) {
   return static_cast<double>((history.latest.*kMediaCounters[counter_index].field).value_or(0));
@@ -27,6 +30,15 @@ double compute_counter_evidence(const HealthHistory& history, size_t counter_ind
          risk_model::kGrowthWeights[counter_index] * std::log1p(growth);
 }
 
+double compute_level_evidence(const HealthHistory& history, size_t counter_index) {
+  const auto field = kLevelCounters[counter_index].field;
+  const auto level = static_cast<double>((history.latest.*field).value_or(0));
+  if (field == &HealthSample::failed_self_tests) return level / kFailedSelfTestLimit;
+  if (field == &HealthSample::used_spare_percent) return level / kUsedSparePercentLimit;
+  // The FARM counters have the indices and the limits of their attributes.
+  return std::log1p(level) / std::log1p(risk_model::kLevelLimits.at(counter_index));
+}
+
 double compute_media_evidence(const HealthHistory& history) {
   // Pending and offline uncorrectable sectors are often the same sectors, so they do not add up.
   static_assert(kMediaCounters[2].ata_attribute_id == 197 &&
@@ -38,6 +50,10 @@ double compute_media_evidence(const HealthHistory& history) {
     const double level = get_level(history, index);
     if (level == 0) continue;
     evidence = std::max(evidence, std::log1p(level) / std::log1p(risk_model::kLevelLimits[index]));
+  }
+  // They often describe the same defects as the media counters, so they do not add up.
+  for (size_t index = 0; index < kLevelCounterCount; ++index) {
+    evidence = std::max(evidence, compute_level_evidence(history, index));
   }
   return evidence;
 }

@@ -12,5 +12,7 @@ double compute_media_evidence(const HealthHistory& history);
 double compute_alarm_evidence(const HealthHistory& history);
 /// Reaches 1 only if errors are both numerous and spread over time, so a single burst does not.
 double compute_fault_evidence(const FaultHistory& faults);
+/// The evidence of one element of kLevelCounters, which compute_media_evidence includes.
+double compute_level_evidence(const HealthHistory& history, size_t counter_index);
 
 }  // namespace evac

@@ -72,6 +72,9 @@ bool merge_sample(HealthHistory& history, const HealthSample& sample) {
     }
     has_changed |= merge_field(previous, current);
   }
+  for (const LevelCounter& counter : kLevelCounters) {
+    has_changed |= merge_field(latest.*counter.field, sample.*counter.field);
+  }
   has_changed |= merge_field(latest.alarms, sample.alarms);
   has_changed |= merge_field(latest.model, sample.model);
   has_changed |= merge_field(latest.firmware, sample.firmware);
@@ -118,6 +121,9 @@ bool merge_faults(FaultHistory& history, const ObservedFaults& faults, WallTime 
 bool is_worse_than(const HealthHistory& history, const Acknowledgement& acknowledgement) {
   for (size_t index = 0; index < kMediaCounterCount; ++index) {
     if (history.latest.*kMediaCounters[index].field > acknowledgement.counters[index]) return true;
+  }
+  for (size_t index = 0; index < kLevelCounterCount; ++index) {
+    if (history.latest.*kLevelCounters[index].field > acknowledgement.levels[index]) return true;
   }
   return (history.latest.alarms.value_or(0) & ~acknowledgement.alarms) != 0 ||
          compute_fault_evidence(history.faults) >= 1;
@@ -168,6 +174,9 @@ void acknowledge_history(HealthHistory& history) {
   Acknowledgement acknowledgement{.alarms = history.latest.alarms.value_or(0)};
   for (size_t index = 0; index < kMediaCounterCount; ++index) {
     acknowledgement.counters[index] = (history.latest.*kMediaCounters[index].field).value_or(0);
+  }
+  for (size_t index = 0; index < kLevelCounterCount; ++index) {
+    acknowledgement.levels[index] = (history.latest.*kLevelCounters[index].field).value_or(0);
   }
   history.acknowledgement = acknowledgement;
   history.faults = {.reported = history.faults.reported};

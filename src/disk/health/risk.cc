@@ -77,6 +77,12 @@ void add_media_risk(const HealthHistory& history, RiskAccumulator& accumulator) 
     const double share = evidence > 0 ? compute_counter_evidence(history, index) / evidence : 0;
     accumulator.add_reason(risk * share, std::move(text));
   }
+  for (size_t index = 0; index < kLevelCounterCount; ++index) {
+    const uint64_t level = (history.latest.*kLevelCounters[index].field).value_or(0);
+    if (level == 0) continue;
+    accumulator.add_reason(convert_to_risk(compute_level_evidence(history, index)),
+                           fmt::format("{}: {}", kLevelCounters[index].name, level));
+  }
 }
 
 void add_alarm_risk(const HealthHistory& history, RiskAccumulator& accumulator) {

@@ -11,16 +11,21 @@
 namespace evac {
 namespace {
 
+/// Updates `supports_farm_log` for the next call.
 Result<HealthSample> read_sample(CommandRunner& runner, const std::string& path,
                                  const SmartMonitorOptions& options,
-                                 const std::stop_token& stop_token) {
+                                 const std::stop_token& stop_token, bool& supports_farm_log) {
   const std::string device = EVAC_TRY(find_backing_device(path));
   // --log=error supplies the SCSI error counters.
-  const std::string output =
-      EVAC_TRY(runner.capture_output({options.smartctl_path, "--json", "--info", "--health",
-                                      "--attributes", "--log=error", "--nocheck=standby", device},
-                                     options.timeout, kMaximumSmartctlBytes, stop_token));
+  std::vector<std::string> arguments = {
+      options.smartctl_path, "--json",        "--info", "--health", "--attributes", "--log=error",
+      "--nocheck=standby",   "--log=selftest"};
+  if (std::exchange(supports_farm_log, false)) arguments.emplace_back("--log=farm");
+  arguments.push_back(device);
+  const std::string output = EVAC_TRY(
+      runner.capture_output(arguments, options.timeout, kMaximumSmartctlBytes, stop_token));
   SmartctlReport report = EVAC_TRY(parse_smartctl_json(output));
+  supports_farm_log = report.supports_farm_log;
   if (!report.sample.has_telemetry()) {
     return make_error(ErrorCode::unavailable, "smartctl returned no health data for device={}: {}",
                       device,
@@ -46,8 +51,10 @@ void SmartMonitor::poll_device(const std::stop_token& stop_token) {
   CommandRunner runner;
   std::condition_variable_any stop_condition;
   std::string logged_error;
+  bool supports_farm_log = false;
   while (!stop_token.stop_requested()) {
-    const Result<HealthSample> sample = read_sample(runner, path_, options_, stop_token);
+    const Result<HealthSample> sample =
+        read_sample(runner, path_, options_, stop_token, supports_farm_log);
     if (stop_token.stop_requested()) return;
     const std::string error = sample ? "" : sample.error().message;
     if (std::exchange(logged_error, error) != error && !sample) {

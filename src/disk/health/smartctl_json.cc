@@ -64,8 +64,8 @@ std::optional<uint64_t> read_ata_count(const Json& attribute) {
 /// Some drives use the id of a media counter for something else, such as Host_Reads_GiB. Every
 /// name that smartctl's drive database has for a count of defects contains one of these words.
 bool is_defect_count(const Json& attribute) {
-  constexpr std::array kWords = {"Bad",     "Error",   "Fail", "Pending", "Realloc",
-                                 "Retired", "Retried", "UE_",  "Unc"};
+  constexpr std::array kWords = {"Bad",     "Error", "Fail", "Pending", "Realloc", "Retired",
+                                 "Retried", "UE_",   "UErr", "UNC",     "Unc"};
   const std::string name = find_text(attribute, {"name"});
   return name.empty() ||
          std::ranges::any_of(kWords, [&](const char* word) { return name.contains(word); });
@@ -119,8 +119,11 @@ void read_nvme_fields(const Json& root, HealthSample& sample) {
   const Json& log = find_value(root, {"nvme_smart_health_information_log"});
   if (const auto count = find_count(log, {"media_errors"})) sample.uncorrectable_errors = count;
   const auto spare = find_count(log, {"available_spare"});
-  if (spare && spare < find_count(log, {"available_spare_threshold"})) {
-    set_alarm(sample, kSpareExhausted, true);
+  const auto threshold = find_count(log, {"available_spare_threshold"});
+  if (spare && spare < threshold) set_alarm(sample, kSpareExhausted, true);
+  // A drive that does not report its spare capacity has zeros in both fields.
+  if (spare && (spare > 0U || threshold > 0U)) {
+    sample.used_spare_percent = 100 - std::min<uint64_t>(*spare, 100);
   }
   auto warning = find_count(log, {"critical_warning"});
   if (!warning) warning = find_count(root, {"smart_status", "nvme", "value"});
@@ -130,6 +133,54 @@ void read_nvme_fields(const Json& root, HealthSample& sample) {
   set_alarm(sample, kReliabilityDegraded, (*warning & 0x04U) != 0);
   set_alarm(sample, kReadOnly, (*warning & 0x08U) != 0);
   set_alarm(sample, kMemoryBackupFailed, (*warning & 0x10U) != 0);
+}
+
+/// Each log starts with its latest test. An aborted test has neither passed nor failed.
+std::optional<uint64_t> count_failed_self_tests(const Json& root) {
+  for (const char* name : {"extended", "standard"}) {
+    const Json& log = find_value(root, {"ata_smart_self_test_log", name});
+    if (log.is_null()) continue;
+    const uint64_t total_count = find_count(log, {"error_count_total"}).value_or(0);
+    return total_count -
+           std::min(total_count, find_count(log, {"error_count_outdated"}).value_or(0));
+  }
+  constexpr uint64_t kExtendedTest = 2;
+  constexpr uint64_t kScsiForegroundExtendedTest = 6;
+  constexpr uint64_t kFirstScsiFailure = 3;
+  constexpr uint64_t kFirstNvmeFailure = 5;
+  constexpr uint64_t kLastFailure = 7;
+  std::optional<uint64_t> failure_count;
+  if (root.contains("nvme_self_test_log")) failure_count = 0;
+  // Returns false once the earlier tests are outdated.
+  const auto count_test = [&](auto code, auto result, uint64_t first_failure) {
+    failure_count =
+        failure_count.value_or(0) + (result >= first_failure && result <= kLastFailure ? 1 : 0);
+    return result != 0U || (code != kExtendedTest && code != kScsiForegroundExtendedTest);
+  };
+  for (const Json& test : find_value(root, {"nvme_self_test_log", "table"})) {
+    if (!count_test(find_count(test, {"self_test_code", "value"}),
+                    find_count(test, {"self_test_result", "value"}), kFirstNvmeFailure))
+      break;
+  }
+  for (size_t index = 0;; ++index) {
+    const auto test = root.find(fmt::format("scsi_self_test_{}", index));
+    if (test == root.end() ||
+        !count_test(find_count(*test, {"code", "value"}), find_count(*test, {"result", "value"}),
+                    kFirstScsiFailure)) {
+      return failure_count;
+    }
+  }
+}
+
+void read_farm_fields(const Json& root, HealthSample& sample) {
+  const Json& page = find_value(root, {"seagate_farm_log", "page_3_error_statistics"});
+  sample.farm_reallocated_sectors = find_count(page, {"number_of_reallocated_sectors"});
+  for (const char* key :
+       {"number_of_unrecoverable_read_errors", "number_of_unrecoverable_write_errors"}) {
+    if (const auto count = find_count(page, {key})) {
+      sample.farm_unrecoverable_errors = sample.farm_unrecoverable_errors.value_or(0) + *count;
+    }
+  }
 }
 
 bool has_scsi_environment_warning(const Json& root) {
@@ -172,12 +223,17 @@ SmartctlReport read_report(const Json& root) {
   const Json& messages = find_value(root, {"smartctl", "messages"});
   if (!messages.empty()) report.message = find_text(messages.front(), {"string"});
 
+  const Json& version = find_value(root, {"smartctl", "version"});
+  report.supports_farm_log = version.is_array() && version >= Json::array({7, 4});
+
   HealthSample& sample = report.sample;
   sample.model = find_text(root, {"model_name", "scsi_model_name"});
   sample.firmware = find_text(root, {"firmware_version", "scsi_revision", "revision"});
   read_ata_fields(root, sample);
   read_scsi_fields(root, sample);
   read_nvme_fields(root, sample);
+  read_farm_fields(root, sample);
+  sample.failed_self_tests = count_failed_self_tests(root);
   read_self_assessment(root, sample);
   return report;
 }

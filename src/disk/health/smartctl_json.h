@@ -18,6 +18,8 @@ struct SmartctlReport {
   HealthSample sample;
   /// smartctl's first message, which explains missing telemetry.
   std::string message;
+  /// An earlier smartctl than 7.4 fails if it is asked for that log.
+  bool supports_farm_log = false;
 };
 
 /// Parses the output of `smartctl --json` for an ATA, SCSI or NVMe device. The exit status of

@@ -53,6 +53,31 @@ class RiskTest : public testing::Test {
   HealthHistory history;
 };
 
+TEST_F(RiskTest, LevelCountersFlagAtTheirLimitsAndEndAnUndrainWhenTheyRise) {
+  const std::array<uint64_t, kLevelCounterCount> limits = {260, 21, 3, 80};
+  const HealthHistory clean = history;
+  for (size_t index = 0; index < kLevelCounterCount; ++index) {
+    SCOPED_TRACE(kLevelCounters[index].name);
+    history = clean;
+    std::optional<uint64_t>& level = sample.*kLevelCounters[index].field;
+    level = limits[index] - 1;
+    report_sample();
+    EXPECT_FALSE(is_flagged());
+    EXPECT_GT(assess_disk().risk, 0.2);
+    EXPECT_THAT(assess_disk().reasons, ElementsAre(HasSubstr(kLevelCounters[index].name)));
+    level = limits[index];
+    report_sample();
+    EXPECT_TRUE(is_flagged());
+    acknowledge_history(history);
+    report_sample();
+    EXPECT_FALSE(is_flagged());
+    level = limits[index] + 1;
+    report_sample();
+    EXPECT_TRUE(is_flagged());
+    level.reset();
+  }
+}
+
 TEST_F(RiskTest, CleanDiskHasLowRiskAndNeedsNoCommit) {
   EXPECT_FALSE(report_sample(kDay));
   EXPECT_LT(assess_disk().risk, 0.02);

@@ -39,7 +39,7 @@ TEST_F(SmartMonitorTest, FollowsReportsAndBecomesUnknownWhenTheyFail) {
   fs::create_symlink("/dev/null", device);
   write_file("report", R"({"model_name": "M", "scsi_grown_defect_list": 3})");
   SmartMonitor monitor(
-      device, {.smartctl_path = write_mock("[ \"$6\" = --nocheck=standby ] && [ -c \"$7\" ] && "
+      device, {.smartctl_path = write_mock("[ \"$6\" = --nocheck=standby ] && [ -c \"$8\" ] && "
                                            "cat report; exit 4"),
                .interval = 5ms});
   ASSERT_TRUE(wait_until([&] { return monitor.get_latest_sample().reallocated_sectors == 3U; }));
@@ -48,6 +48,31 @@ TEST_F(SmartMonitorTest, FollowsReportsAndBecomesUnknownWhenTheyFail) {
   EXPECT_EQ(monitor.get_latest_sample().model, "M");
   write_file("report", R"({"scsi_grown_defect_list": 4})");
   EXPECT_TRUE(wait_until([&] { return monitor.get_latest_sample().reallocated_sectors == 4U; }));
+}
+
+TEST_F(SmartMonitorTest, RequestsTheFarmLogOnlyFromVersionsThatHaveIt) {
+  const auto write_report = [&](int minor_version, int defect_count) {
+    write_file(
+        "report",
+        fmt::format(R"({{"smartctl": {{"version": [7, {}]}}, "scsi_grown_defect_list": {}}})",
+                    minor_version, defect_count));
+  };
+  const auto has_argument = [&](const std::string& argument) {
+    return fs::exists(directory / argument);
+  };
+  write_report(3, 1);
+  SmartMonitor monitor(
+      "/dev/null",
+      {.smartctl_path =
+           write_mock("for word; do case $word in --log=*) touch -- $word; esac; done; cat report"),
+       .interval = 5ms});
+  ASSERT_TRUE(wait_until([&] { return monitor.get_latest_sample().reallocated_sectors == 1U; }));
+  write_report(3, 2);
+  ASSERT_TRUE(wait_until([&] { return monitor.get_latest_sample().reallocated_sectors == 2U; }));
+  EXPECT_TRUE(has_argument("--log=selftest"));
+  EXPECT_FALSE(has_argument("--log=farm"));
+  write_report(4, 2);
+  EXPECT_TRUE(wait_until([&] { return has_argument("--log=farm"); }));
 }
 
 TEST_F(SmartMonitorTest, HungSmartctlBlocksNeitherSamplesNorDestruction) {

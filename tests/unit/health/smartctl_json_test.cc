@@ -31,6 +31,50 @@ TEST(SmartctlJsonTest, ReadsAtaAttributesDespiteExitStatusAndPacking) {
                                          .alarms = 0}));
 }
 
+TEST(SmartctlJsonTest, CountsFailedSelfTestsSinceTheLastPassedExtendedOne) {
+  EXPECT_EQ(parse_sample("{}").failed_self_tests, std::nullopt);
+  EXPECT_EQ(parse_sample(R"({"ata_smart_self_test_log": {"standard":
+    {"error_count_total": 4, "error_count_outdated": 1}}})")
+                .failed_self_tests,
+            3U);
+  EXPECT_EQ(parse_sample(R"({
+    "scsi_self_test_0": {"code": {"value": 1}, "result": {"value": 0}},
+    "scsi_self_test_1": {"code": {"value": 2}, "result": {"value": 1}},
+    "scsi_self_test_2": {"code": {"value": 2}, "result": {"value": 7}},
+    "scsi_self_test_3": {"code": {"value": 2}, "result": {"value": 0}},
+    "scsi_self_test_4": {"code": {"value": 2}, "result": {"value": 7}}})")
+                .failed_self_tests,
+            1U);
+  EXPECT_EQ(parse_sample(R"({"nvme_self_test_log": {"table": [
+    {"self_test_code": {"value": 1}, "self_test_result": {"value": 3}},
+    {"self_test_code": {"value": 1}, "self_test_result": {"value": 5}},
+    {"self_test_code": {"value": 2}, "self_test_result": {"value": 0}},
+    {"self_test_code": {"value": 2}, "self_test_result": {"value": 7}}]}})")
+                .failed_self_tests,
+            1U);
+}
+
+TEST(SmartctlJsonTest, ReadsFarmLogSpareCapacityAndRareAttributeNames) {
+  EXPECT_EQ(parse_sample(R"({"seagate_farm_log": {"page_3_error_statistics": {
+    "number_of_reallocated_sectors": 8, "number_of_unrecoverable_read_errors": 1,
+    "number_of_unrecoverable_write_errors": 2}}})"),
+            (HealthSample{.farm_reallocated_sectors = 8, .farm_unrecoverable_errors = 3}));
+  EXPECT_EQ(parse_sample(R"({"nvme_smart_health_information_log":
+    {"available_spare": 53, "available_spare_threshold": 10}})")
+                .used_spare_percent,
+            47U);
+  EXPECT_EQ(parse_sample(R"({"nvme_smart_health_information_log":
+    {"available_spare": 0, "available_spare_threshold": 0}})")
+                .used_spare_percent,
+            std::nullopt);
+  for (const char* name : {"Offline_UErr_Media_Scan", "Offline_Scan_UNC_SectCt"}) {
+    const std::string text = fmt::format(R"({{"ata_smart_attributes": {{"table": [
+      {{"id": 198, "name": "{}", "raw": {{"value": 700}}}}]}}}})",
+                                         name);
+    EXPECT_EQ(parse_sample(text).offline_uncorrectable_sectors, 700U) << name;
+  }
+}
+
 TEST(SmartctlJsonTest, ReadsScsiCounters) {
   EXPECT_EQ(parse_sample(R"({
     "scsi_model_name": "M", "scsi_revision": "F", "scsi_grown_defect_list": 12,
@@ -45,11 +89,12 @@ TEST(SmartctlJsonTest, ReadsScsiCounters) {
 }
 
 TEST(SmartctlJsonTest, ReadsNvmeLog) {
-  EXPECT_EQ(
-      parse_sample(R"({"nvme_smart_health_information_log": {
+  EXPECT_EQ(parse_sample(R"({"nvme_smart_health_information_log": {
     "critical_warning": 16, "media_errors": 2, "num_err_log_entries": 9000,
     "available_spare": 4, "available_spare_threshold": 10}})"),
-      (HealthSample{.uncorrectable_errors = 2, .alarms = kMemoryBackupFailed | kSpareExhausted}));
+            (HealthSample{.uncorrectable_errors = 2,
+                          .alarms = kMemoryBackupFailed | kSpareExhausted,
+                          .used_spare_percent = 96}));
 }
 
 TEST(SmartctlJsonTest, FailedSelfAssessmentIsAlarmUnlessCausedByTemperature) {
