@@ -246,3 +246,46 @@ def test_page_shows_12000_disks(browser, large_cluster_mock):
     message_width = browser.execute_script(get_width, "#events td:last-child")
     browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
     assert 250 < message_width < page_width <= PHONE_METRICS["width"]
+
+
+def test_filter_selects_and_labels_single_disks(browser, large_cluster_mock):
+    url, overview = large_cluster_mock
+    overview["disks"][6] |= {"serial": "ZL2ABC"}
+    overview["disks"][10] |= {"flagged": True}
+    browser.get(url)
+    wait_for_count(browser, "#racks .disk", DISK_COUNT)
+    field = browser.find_element(By.ID, "filter")
+    for text, expected_id in [("disk-1", "disk-1"), ("zl2a", "disk-7"), ("flagged", "disk-11")]:
+        field.clear()
+        field.send_keys(text)
+        servers = browser.find_elements(By.CSS_SELECTOR, ".server")
+        assert [server.text for server in servers] == [expected_id]
+
+
+def test_details_take_the_focus_and_return_it(browser, large_cluster_mock):
+    browser.get(large_cluster_mock[0])
+    wait_for_count(browser, "#racks .disk", DISK_COUNT)
+    cell = browser.find_element(By.CSS_SELECTOR, '#racks [data-disk="disk-2"]')
+    cell.send_keys(Keys.ENTER)
+    assert browser.switch_to.active_element.text == "Close"
+    browser.switch_to.active_element.send_keys(Keys.ENTER)
+    assert browser.switch_to.active_element == cell
+
+
+def test_paused_page_shows_repair_time_and_notices_below_the_tiles(browser, large_cluster_mock):
+    url, overview = large_cluster_mock
+    notice = {"code": "uniform_fleet", "severity": "info", "message": "Notice " * 40, "action": ""}
+    overview["status"] |= {"evacuation_paused": True, "extents_blocked": 0, "checks": [notice] * 5}
+    browser.get(url)
+    wait_for_text(browser, "#remaining strong", "paused")
+    for disk in overview["disks"][1:3]:
+        disk |= {"state": "failed",
+                 "drain": {"total_extents": 40, "remaining_extents": 10, "remaining_seconds": 20}}
+    wait_for_text(browser, "#remaining strong", "20 s")
+    wait_for_text(browser, "#remaining", "repair: 75% done, 20 extents left")
+
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", PHONE_METRICS)
+    tile = browser.find_element(By.ID, "copies").rect
+    browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    assert tile["y"] + tile["height"] < PHONE_METRICS["height"]
+    assert count_elements(browser, ".banner.info:not([hidden])") == 5

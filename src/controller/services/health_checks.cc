@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "controller/fleet/process_monitor.h"
 #include "controller/moves/extent_condition.h"
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/loss_service.h"
@@ -30,13 +31,17 @@ void check_copies(const ClusterStatus& status, Checks& checks) {
 
 /// Their severity is `info`, because `missing_copies` reports what they cost until the repair.
 void check_absent_disks(const Fleet& fleet, const ClusterStatus& status, Checks& checks) {
+  // Without etcd or a leader, the map records no absence.
+  const auto is_silent = [&](const FleetDisk& disk) {
+    return fleet.is_warmed_up() && fleet.get_silence(disk) >= ProcessMonitor::kOutageTimeout;
+  };
   std::set<std::string> offline_servers;
   std::vector<std::string> failed_disks;
   for (const FleetDisk& disk : fleet.get_disks()) {
     if (disk.record.presence == DiskPresence::removed) continue;
     if (disk.record.is_lost() || disk.report.has_failed) {
       failed_disks.push_back(fmt::format("{} on {}", disk.record.id, disk.record.server));
-    } else if (!disk.record.is_online()) {
+    } else if (!disk.record.is_online() || is_silent(disk)) {
       offline_servers.insert(disk.record.server);
     }
   }

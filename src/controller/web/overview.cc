@@ -37,6 +37,8 @@ Json list_disks(const ClusterSnapshot& snapshot) {
     row["rack"] = record.rack;
     row["model"] = record.model;
     row["firmware"] = record.firmware;
+    row["serial"] = record.serial;
+    row["flagged"] = record.is_flagged();
     row["state"] = get_state_name(disk.state);
     row["risk"] = std::floor(disk.risk.risk * 1000) / 1000;
     if (disk.is_safe_to_pull())

@@ -9,6 +9,7 @@ const BLOCK_SIZE = 65536;
 const ELEVATED_RISK = 0.2;
 const HIGH_RISK = 0.5;
 const DENSE_DISK_COUNT = 600;
+const MAXIMUM_LABELLED_DISK_COUNT = 50;
 const MAXIMUM_DRAIN_ROWS = 200;
 const LATENCY_FIELDS = {read: 'read_p99_seconds', write: 'write_p99_seconds'};
 const CATEGORY_LABELS = {
@@ -27,6 +28,8 @@ const grid = {layoutKey: null, cells: new Map(), freeSpaceLabels: new Map()};
 const renderedContent = new WeakMap();
 let overview = null;
 let selectedDiskId = null;
+// The element that regains the focus when the details close.
+let detailsOpener = null;
 let detailsRequestCount = 0;
 let updateTime = Date.now();
 
@@ -120,6 +123,17 @@ function describeRemainingTime(drain, stopCause) {
   return drain.remaining_seconds === null ? 'waiting' : formatDuration(drain.remaining_seconds);
 }
 
+function sumDrains(drains) {
+  const sumValues = (getValue) => drains.reduce((sum, drain) => sum + getValue(drain), 0);
+  const remainingCount = sumValues((drain) => drain.remaining_extents);
+  const rate = sumValues((drain) => drain.remaining_seconds ? drain.remaining_extents / drain.remaining_seconds : 0);
+  return {
+    total_extents: sumValues((drain) => drain.total_extents),
+    remaining_extents: remainingCount,
+    remaining_seconds: rate > 0 ? Math.round(remainingCount / rate) : null,
+  };
+}
+
 function getCategory(disk) {
   if (disk.state !== 'active') return disk.state;
   if (disk.risk >= HIGH_RISK) return 'high';
@@ -143,7 +157,26 @@ function renderHealth(health) {
   findElement('#health').className = `badge ${health}`;
 }
 
-function renderStatus({status, drain, controller, time}) {
+// A pause stops the drains, so the tile then shows the repairs.
+function renderRemainingTime({status, drain, disks}) {
+  const repairs = disks.filter((disk) => isInRepair(disk) && disk.drain && disk.drain.remaining_extents > 0);
+  const showsRepair = status.evacuation_paused && repairs.length > 0;
+  const shown = showsRepair ? sumDrains(repairs.map((disk) => disk.drain)) : drain;
+  if (shown.remaining_extents === 0) {
+    renderTile('#remaining', '–', 'no drain is running');
+    return;
+  }
+  renderTile('#remaining', describeRemainingTime(shown, getStopCause(status, showsRepair)),
+    `${showsRepair ? 'repair: ' : ''}${getCompletedPercent(shown)}% done, ` +
+    `${formatCount(shown.remaining_extents)} extents left`);
+}
+
+function renderChecks(selector, checks) {
+  renderIfChanged(selector, checks, () => checks.map(({severity, message, action}) =>
+    createElement('p', `banner ${severity}`, `${message}. `, createAdvice(action))));
+}
+
+function renderStatus({status, controller, time}) {
   renderHealth(status.health);
   findElement('#source').textContent =
     `Leader ${status.leader || 'none'} · from ${controller} at ${formatClock(new Date(time * 1000))}`;
@@ -154,8 +187,8 @@ function renderStatus({status, drain, controller, time}) {
   renderBanner('#blocked', isBlocked ? `Moves are blocked: ${status.blocked_reason}.${capacity}` : '');
   // The banner above has more detail about blocked extents.
   const checks = status.checks.filter((check) => check.code !== 'extents_blocked');
-  renderIfChanged('#checks', checks, () => checks.map(({severity, message, action}) =>
-    createElement('p', `banner ${severity}`, `${message}. `, createAdvice(action))));
+  renderChecks('#checks', checks.filter(({severity}) => severity !== 'info'));
+  renderChecks('#notices', checks.filter(({severity}) => severity === 'info'));
   findElement('#paused').hidden = !status.evacuation_paused;
 
   renderTile('#copies', status.min_copies,
@@ -164,12 +197,6 @@ function renderStatus({status, drain, controller, time}) {
   renderTile('#exposure', formatCount(status.extents_at_risk),
     `extents with 2+ copies at risk${status.min_copies < 2 ? '; some have 2+ unavailable' : ''}`,
     status.extents_at_risk > 0 || status.min_copies < 2 ? 'high' : 'ok');
-  if (drain.remaining_extents === 0) {
-    renderTile('#remaining', '–', 'no drain is running');
-  } else {
-    renderTile('#remaining', describeRemainingTime(drain, getStopCause(status)),
-      `${getCompletedPercent(drain)}% done, ${formatCount(drain.remaining_extents)} extents left`);
-  }
   renderTile('#moves', formatCount(status.moves_active),
     `${formatSize(status.blocks_moved_total * BLOCK_SIZE)} in ${formatCount(status.cutovers_total)} cutovers`);
   renderTile('#blocked-moves', formatCount(status.extents_blocked), 'extents that cannot move',
@@ -226,11 +253,12 @@ function groupByField(items, field) {
   return [...groups].sort(([left], [right]) => collator.compare(left, right));
 }
 
-function buildGrid(disks) {
+function buildGrid(disks, hasLabels) {
   grid.cells = new Map(disks.map((disk) => [disk.id, createDiskButton(disk.id, '')]));
   grid.freeSpaceLabels = new Map(disks.map(({rack}) => [rack, createMutedText('')]));
-  const createServer = ([, members]) =>
-    createElement('div', 'server', ...members.map((disk) => grid.cells.get(disk.id)));
+  const createCell = ({id}) =>
+    hasLabels ? createElement('label', 'labelled-disk', grid.cells.get(id), id) : grid.cells.get(id);
+  const createServer = ([, members]) => createElement('div', 'server', ...members.map(createCell));
   const racks = groupByField(disks, 'rack').map(([rack, members]) =>
     createElement('div', 'rack', createElement('h3', '', rack, grid.freeSpaceLabels.get(rack)),
       createElement('div', 'servers', ...groupByField(members, 'server').map(createServer))));
@@ -238,20 +266,28 @@ function buildGrid(disks) {
   findElement('#racks').replaceChildren(...(racks.length ? racks : [createMutedText('No disks')]));
 }
 
-// Every word of the filter must occur in one of the disk's fields.
+function listSearchFields({id, server, rack, model, firmware, state, serial, flagged}) {
+  return [id, server, rack, model, firmware, state, serial, flagged ? 'flagged' : '']
+    .map((field) => field.toLowerCase());
+}
+
+// Every word of the filter must occur in one of the disk's fields. A word that equals a field of any
+// disk selects only whole fields, so that `disk-1` omits `disk-10`.
 function filterDisks(disks) {
-  const words = findElement('#filter').value.toLowerCase().split(/\s+/);
-  return disks.filter(({id, server, rack, model, firmware, state}) => {
-    const text = `${id} ${server} ${rack} ${model} ${firmware} ${state}`.toLowerCase();
-    return words.every((word) => text.includes(word));
-  });
+  const words = findElement('#filter').value.toLowerCase().split(/\s+/).filter((word) => word !== '');
+  return words.reduce((selected, word) => {
+    const isWholeField = disks.some((disk) => listSearchFields(disk).includes(word));
+    return selected.filter((disk) =>
+      listSearchFields(disk).some((field) => isWholeField ? field === word : field.includes(word)));
+  }, disks);
 }
 
 function renderDisks() {
   if (overview === null) return;
   const disks = filterDisks(overview.disks);
-  const layoutKey = JSON.stringify(disks.map((disk) => [disk.id, disk.server, disk.rack]));
-  if (grid.layoutKey !== layoutKey) buildGrid(disks);
+  const hasLabels = disks.length < overview.disks.length && disks.length <= MAXIMUM_LABELLED_DISK_COUNT;
+  const layoutKey = JSON.stringify([hasLabels, disks.map((disk) => [disk.id, disk.server, disk.rack])]);
+  if (grid.layoutKey !== layoutKey) buildGrid(disks, hasLabels);
   grid.layoutKey = layoutKey;
   for (const [rack, label] of grid.freeSpaceLabels) {
     label.textContent = ` · ${formatSize(overview.free_bytes_by_rack[rack] || 0)} free`;
@@ -402,18 +438,22 @@ async function refreshDetails() {
 }
 
 // `id` is null to close the details.
-function selectDisk(id) {
+function selectDisk(id, opener = null) {
+  const focusTarget = id === null ? detailsOpener : findElement('#close');
+  detailsOpener = opener;
   selectedDiskId = id;
   findElement('#details').hidden = id === null;
   findElement('#details h2').textContent = id;
   renderDetails([], [], []);
   renderDisks();
+  if (focusTarget) focusTarget.focus();
   refreshDetails();
 }
 
 function renderOverview(latestOverview) {
   overview = latestOverview;
   renderStatus(overview);
+  renderRemainingTime(overview);
   renderDisks();
   renderBatches(overview.disks);
   renderDrains(overview);
@@ -451,7 +491,7 @@ document.addEventListener('visibilitychange', () => {
   if (Date.now() - updateTime > POLL_INTERVAL_MS + STALE_TIMEOUT_MS) renderFailure('the page was suspended');
 });
 document.addEventListener('click', ({target}) => {
-  if (target.dataset.disk) selectDisk(target.dataset.disk);
+  if (target.dataset.disk) selectDisk(target.dataset.disk, target);
 });
 document.addEventListener('keydown', ({key}) => {
   if (key === 'Escape') selectDisk(null);
