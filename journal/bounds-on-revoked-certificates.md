@@ -45,10 +45,19 @@ compromised witness can thus lock certificates out while no controller answers, 
 
 ## The map is not encrypted
 
-The cluster must return from a power loss without an operator, so a key for the map would be a file on the system disks, like `cluster-keys`. etcd's data is on a
-system disk too, usually beside a controller's or a storage server's. Whoever has that disk has the key, and whoever can query etcd has a controller's credentials. Encrypting the values would
-protect only a dedicated etcd machine and images of the data directory, and would make a map unreadable after the loss of a key. Only a key outside
-the disk helps, such as system-disk encryption with a TPM, and that also covers the private keys. The map holds no block and no key.
+The cluster must return from a power loss without an operator, so a key for the map would be a file on the controllers' system disks. Where etcd runs beside a controller, whoever
+has that disk has the key, and no design avoids that: only a key outside the disk helps, such as system-disk encryption with a TPM. The map holds no block and no key.
+
+**Wrong guess:** that this made the whole row a limit. Encryption would protect a machine that runs etcd without a controller, which docs/sizing.md recommends, and images of the
+data directory. That part is an open bug. No option was built:
+
+| Option | Obstacle |
+|---|---|
+| Encrypt the values with the cluster key | An emptied controller gets that key from storage servers, which it authorizes by the map's revocations. A cluster of plaintext disks has no key. |
+| A key in the controllers' credentials | The best one. A running cluster needs a step that enables it after all controllers have the key. Revocations must stay readable for the launchers, and the etcd keys of released names hold volume names. |
+| Encrypt the data directory | Needs root, and its key is on the same disk |
+
+With the first two, the values of an existing map stay plaintext until they change, because rewriting one changes its revision.
 
 ## Tests and cost
 
