@@ -33,7 +33,7 @@ set(CPACK_PACKAGE_DESCRIPTION "The evac command, all server roles, and the C and
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4.17), systemd | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "bash-completion, etcd-client, libipsec-mb1, smartmontools")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
                                        ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)

@@ -48,6 +48,10 @@ A new member adds itself like a rejoining one, once all three run, because four 
 Leaving out one of those would let an old and a lagging member of the three start. A launcher cannot read the membership from a compacted log, so it records
 in a file that it has joined five voters, and leaves out an empty member only with that file, or if three are empty.
 
+A repeated test found that both new members could add themselves while one of the three was removed, which left two running members of four voters. Starting an
+added member without a quorum would end that, but an old member can meanwhile have left it out. So only one launcher joins two voters.
+If one of the three fails in the second between a fourth voter's addition and its start, it needs `force-start`.
+
 ## Tests
 
 `StartRulesTest` searches the two decision functions themselves, in place of a Spin model: all assignments of four logs to the members with every set of

@@ -33,6 +33,9 @@ struct Transaction {
   std::vector<KeyValue> changes;
 };
 
+/// The StoreMember::error of a member that answers.
+inline constexpr const char* kNoQuorumError = "it runs, but reaches no quorum";
+
 /// One of the servers of a MapStore.
 struct StoreMember {
   bool is_healthy() const { return error.empty(); }

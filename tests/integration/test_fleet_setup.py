@@ -78,7 +78,8 @@ def list_etcd_machines(result):
 
 @pytest.mark.parametrize("inventory, expected", [
     (INVENTORY.replace("rack-2", "rack-1"), "server-1 server-3 server-4 spare-5 spare-6"),
-    (INVENTORY.replace("rack-2", "rack-1").replace("rack-6", "rack-5"), "server-1 server-3 spare-5"),
+    (INVENTORY.replace("rack-2", "rack-1").replace("rack-6", "rack-5"),
+     "server-1 server-3 spare-5"),
 ], ids=["five-racks", "four-racks"])
 def test_default_etcd_members_are_in_distinct_racks_and_stay(tmp_path, inventory, expected):
     inventory = inventory.replace(" etcd", "")
@@ -94,9 +95,10 @@ def test_etcd_members_change_only_from_three_to_five(tmp_path):
     assert "five machines in five of the 6 racks" in prepare_fleet(tmp_path, INVENTORY).stderr
     grown = INVENTORY.replace("gateway", "gateway etcd")
     replaced = grown.replace(" etcd", "", 1).replace("rack-4,storage", "rack-4,storage etcd")
-    assert "except from three to five" in prepare_fleet(tmp_path, replaced, expected_status=1).stderr
+    refusal = "except from three to five"
+    assert refusal in prepare_fleet(tmp_path, replaced, expected_status=1).stderr
     assert len(list_etcd_machines(prepare_fleet(tmp_path, grown))) == 5
-    assert "except from three to five" in prepare_fleet(tmp_path, INVENTORY, expected_status=1).stderr
+    assert refusal in prepare_fleet(tmp_path, INVENTORY, expected_status=1).stderr
 
 
 def test_setup_previews_and_then_selects_only_blank_devices(tmp_path):

@@ -99,6 +99,11 @@ def test_status_explains_an_outage_of_etcd_or_of_all_controllers(start_cluster):
     cluster.pause_processes("etcd-1", "etcd-2")
     checks = wait_for_problems(cluster, etcd_no_quorum="critical", no_leader="critical")
     assert "it runs, but reaches no quorum" in checks["etcd_no_quorum"]["message"]
+    assert "Of 3 etcd members, 2 down and 1 without a quorum" in checks["etcd_no_quorum"]["message"]
+    assert "offline_servers" not in checks
+    cluster.kill_processes("storage-1")
+    check = wait_until(lambda: get_checks(cluster).get("offline_servers"), "a silent server")
+    assert check["message"].endswith(": storage-1")
 
     cluster.kill_processes(*cluster.list_process_names("controller"))
     status = cluster.run_json("status", expected_status=1)

@@ -1,11 +1,11 @@
 """A start of the whole cluster without one of its control machines."""
 
 import re
-import shutil
 from pathlib import Path
 
 import pytest
 
+from data_directories import empty_data_directory
 from harness.cluster import MIB
 from harness.polling import wait_until
 from volume_data import assert_contents, create_filled_volume
@@ -36,7 +36,7 @@ def test_five_etcd_members_serve_without_a_rack_and_an_operator(start_cluster, h
              for name in cluster.list_process_names(role)]
     cluster.kill_processes(*names)
     if has_empty_member:
-        shutil.rmtree(cluster.directory / "etcd-3/member")
+        empty_data_directory(cluster, "etcd-3")
     for name in names:
         if name not in ("etcd-0", "controller-0", "storage-0"):
             cluster.start_process(name)
@@ -45,8 +45,8 @@ def test_five_etcd_members_serve_without_a_rack_and_an_operator(start_cluster, h
         return "volume" in cluster.run("volume", "list", expected_status=None).stdout.split()
 
     wait_until(find_volume, "the volume in the map")
+    assert_contents(cluster.connect("volume"), contents)
     create_filled_volume(cluster, "later", MIB)
     for name in ("etcd-0", "controller-0", "storage-0"):
         cluster.start_process(name)
-    assert_contents(cluster.connect("volume"), contents)
     cluster.wait_until_healthy()

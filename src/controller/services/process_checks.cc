@@ -38,9 +38,17 @@ struct Outage {
   std::vector<std::string> descriptions;
 };
 
-void check_members(const Outage& outage, Checks& checks) {
+void check_members(const std::vector<ProcessSummary>& processes, Checks& checks) {
+  const Outage outage(processes, kEtcdMemberRole);
   if (outage.descriptions.empty()) return;
-  const std::string text = outage.describe_processes("etcd members");
+  const size_t running_count =
+      std::ranges::count(processes, kNoQuorumError, &ProcessSummary::error);
+  const std::string text =
+      running_count == 0
+          ? outage.describe_processes("etcd members")
+          : fmt::format("Of {} etcd members, {} down and {} without a quorum: {}",
+                        outage.process_count, outage.descriptions.size() - running_count,
+                        running_count, summarize_names(outage.descriptions));
   if (outage.lasting_count == outage.process_count) {
     checks.push_back({"etcd_no_quorum", CheckSeverity::critical,
                       "The map cannot change, so no disk is drained or repaired and no volume is "
@@ -62,10 +70,10 @@ void check_alarms(const std::set<std::string>& alarms, Checks& checks) {
          fmt::format("etcd has the alarm {}, so the map cannot change: no disk is drained or "
                      "repaired, and no new connection can write",
                      alarm),
-         alarm == "NOSPACE"
-             ? "Run `etcdctl defrag` on one member after another, then `etcdctl alarm disarm`."
-             : "Empty the data directory of the member in `etcdctl alarm list`, start it, and run "
-               "`etcdctl alarm disarm`."});
+         alarm == "NOSPACE" ? "Run `etcdctl defrag` on one member after another, but on none that "
+                              "is rejoining or lagging, then `etcdctl alarm disarm`."
+                            : "Restart the member whose hash differs from the others in `etcdctl "
+                              "endpoint hashkv --cluster`, then run `etcdctl alarm disarm`."});
   }
 }
 
@@ -175,7 +183,7 @@ Checks run_certificate_checks(std::vector<CertificateSummary> certificates) {
 Checks run_process_checks(const ProcessMonitor& monitor) {
   const std::vector<ProcessSummary> processes = monitor.list_processes();
   Checks checks;
-  check_members({processes, kEtcdMemberRole}, checks);
+  check_members(processes, checks);
   check_alarms(monitor.get_store_alarms(), checks);
   check_leader(monitor.get_leader_silence(), checks);
   check_controllers({processes, kControllerRole}, checks);

@@ -141,7 +141,7 @@ Task<StoreMember> probe_member(HttpClient& member, Duration timeout) {
   const bool has_quorum = get_integer(*status, "leader") != 0 &&
                           co_await run_with_timeout(deadline - get_now(),
                                                     call_gateway(member, make_linearizable_read()));
-  co_return StoreMember{member.get_address(), has_quorum ? "" : "it runs, but reaches no quorum",
+  co_return StoreMember{member.get_address(), has_quorum ? "" : kNoQuorumError,
                         list_alarms(*status)};
 }
 

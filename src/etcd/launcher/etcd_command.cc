@@ -2,7 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fcntl.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -19,6 +19,18 @@
 
 namespace evac {
 namespace {
+
+using EtcdVersion = std::array<int, 3>;
+
+/// The JSON gateway of earlier versions limits a response, and so a watch's backlog, to 4 MiB.
+constexpr EtcdVersion kMinimumEtcdVersion = {3, 4, 17};
+
+/// etcd 3.6 has both names of such a flag, and 3.7 has no experimental flags.
+std::string format_former_experimental_flag(const EtcdMemberOptions& options,
+                                            std::string_view flag) {
+  return fmt::format("--{}{}", options.etcd_version < EtcdVersion{3, 6, 0} ? "experimental-" : "",
+                     flag);
+}
 
 Result<std::string> find_executable(const std::string& name) {
   const char* search_path = std::getenv("PATH");
@@ -101,6 +113,8 @@ std::vector<std::string> build_arguments(const EtcdMemberOptions& options, const
       // A transaction of Transaction::kMaximumSize changes also stores its commit id.
       "--max-txn-ops=256",
       "--max-request-bytes=4194304",
+      // Without it, a member whose database has diverged raises no alarm.
+      format_former_experimental_flag(options, "corrupt-check-time=5m"),
       "--logger=zap",
       "--log-level=warn",
   };
@@ -118,8 +132,8 @@ std::vector<char*> list_environment() {
   return environment;
 }
 
-/// Returns the major and the minor version that `etcd --version` prints.
-Result<std::pair<int, int>> query_version(std::string binary) {
+/// Returns the version that `etcd --version` prints.
+Result<EtcdVersion> query_version(std::string binary) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
     return make_system_error(ErrorCode::io_error, "cannot create a pipe", errno);
@@ -142,16 +156,16 @@ Result<std::pair<int, int>> query_version(std::string binary) {
   std::string output(256, '\0');
   output.resize(std::max<ssize_t>(::read(reader.get(), output.data(), output.size()), 0));
   std::smatch match;
-  if (std::regex_search(output, match, std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4}))"))) {
-    return std::pair(std::stoi(match[1]), std::stoi(match[2]));
+  if (std::regex_search(output, match,
+                        std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))"))) {
+    return EtcdVersion{std::stoi(match[1]), std::stoi(match[2]), std::stoi(match[3])};
   }
   return make_error(ErrorCode::invalid_argument,
                     "etcd_binary='{}' printed no etcd version for --version: output='{}'", binary,
                     output);
 }
 
-Result<void> append_tls_arguments(const EtcdMemberOptions& options,
-                                  std::vector<std::string>& arguments) {
+void append_tls_arguments(const EtcdMemberOptions& options, std::vector<std::string>& arguments) {
   const TlsFiles& files = *options.tls;
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth=true");
@@ -163,11 +177,8 @@ Result<void> append_tls_arguments(const EtcdMemberOptions& options,
     arguments.push_back(flag + get_revocation_list_path(options).string());
   }
   // The source address of a host with several interfaces can differ from its advertised one.
-  // etcd 3.6 has both names of the flag, and 3.7 has no experimental flags.
-  const bool is_experimental = EVAC_TRY(query_version(options.etcd_binary)) < std::pair(3, 6);
-  arguments.push_back(fmt::format("--{}peer-skip-client-san-verification=true",
-                                  is_experimental ? "experimental-" : ""));
-  return {};
+  arguments.push_back(
+      format_former_experimental_flag(options, "peer-skip-client-san-verification=true"));
 }
 
 }  // namespace
@@ -184,6 +195,12 @@ Result<EtcdMemberOptions> normalize_options(EtcdMemberOptions options) {
   options.listen_peer_address =
       EVAC_TRY(choose_listen_address(options.listen_peer_address, self->peer_address));
   options.etcd_binary = EVAC_TRY(find_executable(options.etcd_binary));
+  options.etcd_version = EVAC_TRY(query_version(options.etcd_binary));
+  if (options.etcd_version < kMinimumEtcdVersion) {
+    return make_error(ErrorCode::invalid_argument,
+                      "etcd_binary='{}' has version={}, below the minimum {}", options.etcd_binary,
+                      fmt::join(options.etcd_version, "."), fmt::join(kMinimumEtcdVersion, "."));
+  }
   std::iter_swap(options.members.begin(), self);
   return options;
 }
@@ -194,10 +211,7 @@ std::string format_url(const EtcdMemberOptions& options, const std::string& addr
 
 Error execute_etcd(const EtcdMemberOptions& options, const EtcdStart& start) {
   std::vector<std::string> arguments = build_arguments(options, start);
-  if (options.tls) {
-    const Result<void> appended = append_tls_arguments(options, arguments);
-    if (!appended) return appended.error();
-  }
+  if (options.tls) append_tls_arguments(options, arguments);
   std::vector<char*> argument_pointers(arguments.size() + 1);
   std::ranges::transform(arguments, argument_pointers.begin(),
                          [](std::string& argument) { return argument.data(); });

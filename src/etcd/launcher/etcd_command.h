@@ -10,7 +10,7 @@ namespace evac {
 inline constexpr Duration kElectionTimeout = 500ms;
 
 /// Checks `options` and returns them with the listen addresses filled in, the etcd binary as a
-/// path, and this member first in `members`.
+/// path with its version, and this member first in `members`.
 Result<EtcdMemberOptions> normalize_options(EtcdMemberOptions options);
 
 std::string format_url(const EtcdMemberOptions& options, const std::string& address);

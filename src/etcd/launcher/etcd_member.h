@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -45,6 +46,8 @@ struct EtcdMemberOptions {
   /// Enables mutual TLS on both ports. The certificate needs kEtcdRole and the advertised hosts.
   /// Every certificate of the authority has full access, so give etcd an authority of its own.
   std::optional<TlsFiles> tls;
+  /// The major, minor and patch version of `etcd_binary`. normalize_options sets it.
+  std::array<int, 3> etcd_version{};
 };
 
 /// Blocks until this member can start without endangering committed writes (see docs/etcd.md),

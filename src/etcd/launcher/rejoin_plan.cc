@@ -14,12 +14,18 @@ const MemberEntry* find_member(const RejoinEvidence& evidence, const std::string
   return member != evidence.members.end() ? &*member : nullptr;
 }
 
+bool has_four_voters(const RejoinEvidence& evidence) {
+  return evidence.members.size() == kLargeEtcdMemberCount - 1;
+}
+
 /// A joining etcd exits if the first peer that it reaches lists other members than its arguments.
 /// Two that join together wait for each other's version forever, so they start in URL order.
 bool can_start(const RejoinEvidence& evidence) {
   return std::ranges::all_of(evidence.peers, [&](const PeerState& peer) {
     const MemberEntry* member = find_member(evidence, peer.peer_url);
-    if (member == nullptr) return !peer.is_waiting || evidence.is_membership_idle;
+    // A waiting launcher is about to add the fifth voter.
+    if (member == nullptr)
+      return !peer.is_waiting || !has_four_voters(evidence) || evidence.is_membership_idle;
     if (peer.running_view) {
       return std::ranges::is_permutation(*peer.running_view, evidence.members, {}, &MemberEntry::id,
                                          &MemberEntry::id);
@@ -39,6 +45,16 @@ bool is_peer_joining(const RejoinEvidence& evidence, bool counts_launchers) {
          });
 }
 
+/// While a cluster grows, three launchers can find themselves absent from two voters. If more than
+/// one added itself, the two would no longer be a quorum.
+bool can_become_third_voter(const RejoinEvidence& evidence) {
+  if (evidence.peers.size() + 1 == kSmallEtcdMemberCount) return true;
+  return evidence.is_membership_idle &&
+         std::ranges::none_of(evidence.peers, [&](const PeerState& peer) {
+           return peer.is_waiting && peer.peer_url < evidence.own_peer_url;
+         });
+}
+
 /// Adds the fifth voter in place of its launcher, once that has had the time to do so.
 RejoinStep plan_missing_peer(const RejoinEvidence& evidence) {
   for (const PeerState& peer : evidence.peers) {
@@ -55,15 +71,17 @@ RejoinStep plan_rejoin_step(const RejoinEvidence& evidence) {
   const MemberEntry* own = find_member(evidence, evidence.own_peer_url);
   if (own == nullptr) {
     if (is_peer_joining(evidence, false)) return {};
+    if (evidence.members.size() < kSmallEtcdMemberCount && !can_become_third_voter(evidence))
+      return {};
     return {Action::add, {.peer_url = evidence.own_peer_url}};
   }
-  const bool has_four_voters = evidence.members.size() == kLargeEtcdMemberCount - 1;
   const auto marked = std::ranges::find_if(evidence.members, &MemberEntry::is_marked_for_removal);
   if (marked != evidence.members.end()) {
-    return has_four_voters ? plan_missing_peer(evidence) : RejoinStep{Action::remove, *marked};
+    return has_four_voters(evidence) ? plan_missing_peer(evidence)
+                                     : RejoinStep{Action::remove, *marked};
   }
   if (own->id == evidence.added_id) return {can_start(evidence) ? Action::start : Action::wait};
-  if (has_four_voters) return plan_missing_peer(evidence);
+  if (has_four_voters(evidence)) return plan_missing_peer(evidence);
   if (is_peer_joining(evidence, true)) return {};
   return {Action::mark_for_removal, *own};
 }

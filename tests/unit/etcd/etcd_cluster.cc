@@ -84,7 +84,10 @@ void EtcdClusterTest::start_member(size_t index) {
 }
 
 void EtcdClusterTest::start_unguarded_member(size_t index) {
-  fork_member(index, [&] { return execute_etcd(*normalize_options(get_options(index)), {}); });
+  fork_member(index, [&] {
+    const Result<EtcdMemberOptions> options = normalize_options(get_options(index));
+    return options ? execute_etcd(*options, {}) : options.error();
+  });
 }
 
 void EtcdClusterTest::start_cluster() {

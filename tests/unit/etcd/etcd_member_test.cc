@@ -250,6 +250,52 @@ TEST_F(EtcdMemberTest, PassesTheFlagsOfTheInstalledVersion) {
   EXPECT_THAT(arguments, HasSubstr(" --peer-skip-client-san-verification"));
   EXPECT_THAT(arguments, testing::Not(HasSubstr("--experimental")));
   EXPECT_THAT(list_arguments(2, "unknown"), HasSubstr("printed no etcd version"));
+  EXPECT_THAT(list_arguments(2, "3.4.16"), HasSubstr("version=3.4.16, below the minimum 3.4.17"));
+}
+
+TEST_F(EtcdMemberTest, DivergedMemberRaisesTheAlarmAndIsReplaced) {
+  common_options.etcd_binary = directory.get_path() / "frequent-checks";
+  std::ofstream(common_options.etcd_binary)
+      << "#!/bin/bash\nexec etcd \"${@/time=5m/time=200ms}\"\n";
+  std::filesystem::permissions(common_options.etcd_binary, std::filesystem::perms::owner_all);
+  const auto has_alarm = [&] {
+    return std::ranges::any_of(loop.run(store->probe_members(1s)), [](const StoreMember& member) {
+      return std::ranges::count(member.alarms, "CORRUPT") > 0;
+    });
+  };
+  start_cluster();
+  ASSERT_TRUE(put_value("key", "intact-value"));
+  const size_t follower = (find_leader() + 1) % kMemberCount;
+  kill_member(follower);
+  start_member(follower);
+  expect_value_on_all_members("intact-value");
+  run_for(loop, 1s);
+  EXPECT_FALSE(has_alarm());
+
+  const std::filesystem::path path = get_data_directory(follower) / "member/snap/db";
+  std::fstream database(path);
+  const std::string bytes(std::istreambuf_iterator<char>(database), {});
+  for (size_t offset = 0; (offset = bytes.find("intact-value", offset + 1)) != std::string::npos;) {
+    database.seekp(static_cast<std::streamoff>(offset)).put('x').flush();
+  }
+  wait_until(has_alarm);
+  EXPECT_FALSE(put_value("key", "refused"));
+
+  kill_member(follower);
+  start_member(follower);
+  wait_until([&] { return call_member(follower, {"/v3/maintenance/status", "{}"}).has_value(); });
+  wait_until([&] {
+    const Result<Json> list =
+        call_member(follower, {"/v3/maintenance/alarm", R"({"action":"GET"})"});
+    for (const Json& alarm : list ? get_array(*list, "alarms") : std::span<const Json>()) {
+      std::ignore = call_member(
+          follower, {"/v3/maintenance/alarm",
+                     fmt::format(R"({{"action":"DEACTIVATE","alarm":"CORRUPT","memberID":"{}"}})",
+                                 get_integer(alarm, "memberID"))});
+    }
+    return !has_alarm();
+  });
+  expect_value_on_all_members("intact-value");
 }
 
 TEST_F(EtcdMemberTest, KeepsDataDirectoryOfAnotherCluster) {

@@ -173,6 +173,17 @@ TEST_F(GrowthTest, AddsNoFourthVoterWhileAMemberIsDown) {
   expect_value({0, 1, 2, 3}, "value");
 }
 
+TEST_F(GrowthTest, OnlyOneOfThreeLaunchersJoinsTwoVotersAtOnce) {
+  start_cluster();
+  commit_value("value");
+  configure_members(5);
+  kill_member(2);
+  Membership membership(tcp, {common_options.members[0].client_address});
+  ASSERT_TRUE(loop.run(membership.remove_member(find_entry(membership, 2).id)));
+  start_members({2, 3, 4});
+  expect_value({0, 1, 2, 3, 4}, "value");
+}
+
 TEST_F(GrowthTest, MembersThatHaveNotJoinedPermitNoColdStart) {
   start_cluster();
   prepare_rollback(0, {1});
