@@ -50,6 +50,7 @@ in a file that it has joined five voters, and leaves out an empty member only wi
 
 A repeated test found that both new members could add themselves while one of the three was removed, which left two running members of four voters. Starting an
 added member without a quorum would end that, but an old member can meanwhile have left it out. So only one launcher joins two voters.
+In another run, the fifth member added itself while the fourth started with a list of four, which made that etcd exit. A new member now waits for one that has not started.
 If one of the three fails in the second between a fourth voter's addition and its start, it needs `force-start`.
 
 ## Tests

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "base/time.h"
 #include "etcd/launcher/start_decision.h"
 
 namespace evac {
@@ -14,8 +15,10 @@ struct RejoinEvidence {
   std::span<const PeerState> peers;
   /// The id that this launcher has added for itself, or 0.
   uint64_t added_id = 0;
-  /// `members` has not changed for so long that no other launcher is about to take a step.
-  bool is_membership_idle = false;
+  /// The time since `members` last changed.
+  Duration idle_duration{};
+  /// An earlier list of this launcher had an entry for its member.
+  bool was_member = false;
 };
 
 struct RejoinStep {

@@ -16,8 +16,6 @@ constexpr Duration kPollInterval = 25ms;
 constexpr Duration kLeaderExpiry = 2 * kElectionTimeout + 200ms;
 /// Each check of the peers' quorum is a commit.
 constexpr Duration kUnreachablePeerInterval = 100ms;
-/// Longer than a launcher's step, and than the start of a joining etcd.
-constexpr Duration kIdleMembershipTimeout = 5s;
 constexpr Duration kFirstReportDelay = 3s;
 constexpr Duration kReportInterval = 30s;
 
@@ -146,7 +144,9 @@ class StartGuard {
       }
       if (std::exchange(rejoin.members, status->members) != status->members)
         change_time = get_now();
-      rejoin.is_membership_idle = get_now() - change_time >= kIdleMembershipTimeout;
+      rejoin.idle_duration = get_now() - change_time;
+      rejoin.was_member |=
+          std::ranges::count(rejoin.members, rejoin.own_peer_url, &MemberEntry::peer_url) > 0;
       if (!can_reach_quorum(rejoin)) {
         co_await sleep_for(kUnreachablePeerInterval);
         continue;

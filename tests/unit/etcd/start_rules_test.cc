@@ -137,7 +137,7 @@ void plan_request(RejoinState& state, const std::string& url, bool is_idle) {
     if (peer_url != url) peers.push_back({.peer_url = peer_url});
   }
   RejoinState::Launcher& launcher = state.launchers[url];
-  RejoinEvidence evidence{url, {}, peers, launcher.added_id, is_idle};
+  RejoinEvidence evidence{url, {}, peers, launcher.added_id, is_idle ? 1h : 0h, true};
   for (const auto& [peer_url, voter] : state.voters) {
     evidence.members.push_back({voter.first, peer_url, voter.first <= 5, voter.second});
   }
