@@ -148,3 +148,9 @@ clients waiting for 200 ms, which is the likely cause; that was not isolated. Th
   healthy server. The shard now counts as heard while its heartbeat is held.
 - In a partial partition, a follower added the server that it missed to the one that the leader had
   marked offline. A controller that contradicts the leader in both directions now gives no status.
+
+## A lower threshold for distant servers
+
+At round trips of up to 80 ms, the median of the peak delays is 50 or 75 ms, depending on the random stream, so a silent server stalled a simulated write for
+460 or 644 ms. A factor of 8 on a peak is meant for queues, whose delays vary widely. While the median is not late, the first replacement now needs only a factor
+of 4, which gave 380 ms. That replacement is temporary and cheap; the threshold for an eviction is unchanged.

@@ -7,6 +7,7 @@ namespace {
 
 /// At the lowest threshold, the controllers have noticed a silent server by then.
 constexpr int kPersistenceFactor = 4;
+constexpr int kDistanceFactor = 4;
 /// Leaves time to replace the member within the bound of 1 s on a write's stall.
 constexpr Duration kMaximumThreshold = 800ms;
 
@@ -32,17 +33,24 @@ Reachability assess_reachability(ClientContext& context, const ExtentEntry& entr
     return connection->is_down() ? Reachability::unknown : Reachability::reachable;
   }
   const Duration median_delay = context.connections.get_peers().get_median_delay();
+  const Duration peak_delay =
+      std::max(median_delay, get_member_delay(context.directory, entry.current, true));
   // A client that saturates the cluster causes retransmissions and queues on single connections.
-  const Duration threshold = get_outlier_threshold(
-      std::max({median_delay, get_member_delay(context.directory, entry.current, true),
-                context.write_attempts.get_saturated_latency()}),
-      kMinimumLateDelay);
+  const Duration saturated_latency = context.write_attempts.get_saturated_latency();
+  const Duration threshold =
+      get_outlier_threshold(std::max(peak_delay, saturated_latency), kMinimumLateDelay);
+  // Peaks that are not late stem from the distance, and vary less than the delay of a queue.
+  const Duration distance_threshold = std::max(
+      kDistanceFactor * peak_delay, get_outlier_threshold(saturated_latency, kMinimumLateDelay));
   // Only a delay of most machines, or of most members at present, raises the limit.
   const Duration threshold_limit = get_outlier_threshold(
       std::max(median_delay, get_member_delay(context.directory, entry.current, false)),
       kMaximumThreshold);
   const Duration delay = connection->get_delay();
-  if (delay < std::min(threshold, threshold_limit)) return Reachability::unknown;
+  if (delay <
+      std::min(peak_delay < kMinimumLateDelay ? distance_threshold : threshold, threshold_limit)) {
+    return Reachability::unknown;
+  }
   const Duration duration = std::max(delay, connection->get_peer().get_late_duration());
   return duration >= kPersistenceFactor * threshold ? Reachability::persistently_unreachable
                                                     : Reachability::unreachable;
