@@ -22,6 +22,8 @@ class BlockedMoveTest : public ScriptedExtentTest {
     for (uint32_t index = 0; index < kExtentBlocks; ++index) {
       EVAC_CO_TRY(co_await volume->write(index * kBlockSize, make_block(get_value(index))));
     }
+    // The blocks then belong to a fenced generation.
+    co_await volume->close();
     for (const DiskId disk : std::span(entry.current).first(corrupt_count)) {
       corrupt_pages[disk] = find_pages(disk, kCorruptValue);
       corrupt_blocks(disk, kCorruptValue);

@@ -1,4 +1,4 @@
-// A writer's failed write can be read at any time, so its partial write must include it.
+// A partial write decides an earlier failed write of its block, which cannot take effect later.
 
 #include "protocol/loss_messages.h"
 #include "simulation/scripted_gateways.h"
@@ -9,12 +9,13 @@ namespace {
 class PartialWriteTest : public ScriptedExtentTest {
  protected:
   static Buffer make_patch() { return make_block(9).slice(0, 512); }
+  Generation get_generation() const { return map.find_volume(extent.volume)->generation; }
 
   /// Returns a volume whose write of 7 to block 0 has timed out after `earlier_count` others.
   Task<Result<std::shared_ptr<Volume>>> fail_writes(VolumeClient& client, size_t earlier_count) {
     EVAC_CO_TRY(co_await create_extent(client));
     EVAC_CO_TRY(co_await client.get_controllers().call(
-        GrowVolumeRequest{extent.volume, (earlier_count + 1) * kBlockSize}));
+        GrowVolumeRequest{extent.volume, kExtentSize + earlier_count * kBlockSize}));
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
     EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
@@ -30,93 +31,69 @@ class PartialWriteTest : public ScriptedExtentTest {
   }
 };
 
-TEST_F(PartialWriteTest, IncludesOwnFailedWriteThatNoReplicaHolds) {
+TEST_F(PartialWriteTest, FencesOwnFailedWriteThatNoReplicaHolds) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_extent(client));
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
-    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
-    EXPECT_FALSE(co_await volume->write(0, make_block(7)));
-    for (Machine& server : cluster.get_servers()) server.start_process();
+    const auto volume = EVAC_CO_TRY(co_await fail_writes(client, 0));
+    const Generation generation = get_generation();
     EVAC_CO_TRY(co_await volume->write(0, make_patch()));
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    for (const DiskId disk : map.find_entry(extent)->current) {
+      const auto late_write = co_await write_block(client, disk, generation, 7, 2);
+      EXPECT_TRUE(!late_write && late_write.error().code == ErrorCode::fenced);
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
     co_return {};
   });
 }
 
-TEST_F(PartialWriteTest, IncludesFailedWriteThatOneReplicaHoldsAfterTheWriterHasDroppedItsCopy) {
-  static constexpr size_t kFailedBlockCount = 256;
+TEST_F(PartialWriteTest, KeepsWhatAReaderGetsOfAFailedWriteThatOneReplicaHolds) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_extent(client));
-    EVAC_CO_TRY(co_await client.get_controllers().call(
-        GrowVolumeRequest{extent.volume, (kFailedBlockCount + 1) * kBlockSize}));
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
-    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
-    EVAC_CO_TRY(co_await run_concurrently(
-        kFailedBlockCount, kFailedBlockCount, [&](size_t index) -> Task<Result<void>> {
-          EXPECT_FALSE(co_await volume->write((index + 1) * kBlockSize, make_block(2)));
-          co_return {};
-        }));
-    EXPECT_FALSE(co_await volume->write(0, make_block(7)));
-    for (Machine& server : cluster.get_servers()) server.start_process();
-    co_await sleep_for(3 * kStartTime);
-
+    const auto volume = EVAC_CO_TRY(co_await fail_writes(client, 0));
     const DiskId holder = map.find_entry(extent)->current[0];
-    EVAC_CO_TRY(
-        co_await write_block(client, holder, map.find_volume(extent.volume)->generation, 7, 2));
-    const auto pause_holder = [&]() -> Task<void> {
-      get_server(holder).pause_process();
-      co_await sleep_for(60ms);
-      get_server(holder).resume_process();
-    };
-    TaskScope pause;
-    pause.spawn(pause_holder());
-    co_await sleep_for(1ms);
+    EVAC_CO_TRY(co_await write_block(client, holder, get_generation(), 7, 2));
+    const uint8_t value = EVAC_CO_TRY(co_await read_value(client));
+    get_server(holder).pause_process();
     EVAC_CO_TRY(co_await volume->write(0, make_patch()));
-    co_await pause.join();
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    get_server(holder).resume_process();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), value);
     co_return {};
   });
 }
 
-TEST_F(PartialWriteTest, IncludesUnansweredWriteAfter256OtherFailedWrites) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const auto volume = EVAC_CO_TRY(co_await fail_writes(client, 256));
-    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
-    co_return {};
-  });
-}
-
-TEST_F(PartialWriteTest, FailsUntilAnUnansweredWriteWithoutKeptContentsHasArrived) {
-  static constexpr size_t kEarlierCount = 4096;
+TEST_F(PartialWriteTest, OneBarrierFencesTheFailedWritesOfAllBlocks) {
+  static constexpr size_t kEarlierCount = 256;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await fail_writes(client, kEarlierCount));
-    EXPECT_FALSE(co_await volume->write(0, make_patch()));
-    EVAC_CO_TRY(co_await write_block(client, map.find_entry(extent)->current[0],
-                                     map.find_volume(extent.volume)->generation, 7,
-                                     kEarlierCount + 2));
-    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    std::set<Generation> generations = {get_generation()};
+    for (size_t block = 0; block <= kEarlierCount; block += 32) {
+      EVAC_CO_TRY(co_await volume->write(block * kBlockSize, make_patch()));
+      generations.insert(get_generation());
+    }
+    EXPECT_EQ(generations.size(), 2);
     co_return {};
+  });
+}
+
+TEST_F(PartialWriteTest, OnlyTheBlockOfAFailedWriteNeedsAController) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fail_writes(client, 0));
+    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(2)));
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    EXPECT_FALSE(co_await volume->write(0, make_patch()));
+    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_patch()));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(3)));
+    co_return co_await volume->write(0, make_patch());
   });
 }
 
 TEST_F(PartialWriteTest, IgnoresOwnFailedWriteThatAnotherWriterHasReplaced) {
-  run_script([&](Network& network) -> Task<Result<void>> {
-    co_await sleep_for(kStartTime);
-    const VolumeClientOptions options{.controllers = cluster.get_controller_addresses()};
-    VolumeClient client(network, options);
-    VolumeClient other_client(network, options);
-    EVAC_CO_TRY(co_await create_extent(client));
-    const auto first = EVAC_CO_TRY(co_await client.open_volume("volume"));
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto first = EVAC_CO_TRY(co_await fail_writes(client, 0));
+    co_await first->close();
+    VolumeClient other_client(*client_network, {.controllers = cluster.get_controller_addresses()});
     const auto second = EVAC_CO_TRY(co_await other_client.open_volume("volume"));
-    const auto third = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
-    EXPECT_FALSE(co_await first->write(0, make_block(7)));
-    for (Machine& server : cluster.get_servers()) server.start_process();
     EVAC_CO_TRY(co_await second->write(0, make_block(2)));
+    co_await second->close();
+    const auto third = EVAC_CO_TRY(co_await client.open_volume("volume"));
     EVAC_CO_TRY(co_await third->write(0, make_patch()));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 2);
     co_return {};

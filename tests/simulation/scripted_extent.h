@@ -51,7 +51,7 @@ class ScriptedExtentTest : public ScriptedClusterTest {
 
   /// Returns the last byte of a block of the volume.
   static Task<Result<uint8_t>> read_value(VolumeClient& client, uint64_t block_number = 0) {
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume", {.is_read_only = true}));
     const auto data = EVAC_CO_TRY(co_await volume->read(block_number * kBlockSize, kBlockSize));
     co_return std::to_integer<uint8_t>(data[0].get_span().back());
   }
