@@ -228,6 +228,8 @@ struct VolumeClient::State {
   CertificateRegistry* certificates;
   /// The names under which clients own volumes. Empty until a controller has told them.
   std::map<ClientIdentity, std::string> client_names;
+  /// The clients whose writable open a controller has made read-only, for their role.
+  std::set<ClientIdentity> readers;
   std::map<VolumeKey, OpenedVolume> volumes;
   /// The keys in `volumes` to which names last referred.
   std::map<std::string, VolumeKey> volume_keys;
@@ -292,12 +294,14 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     state_->revoke_serials(response->revoked_serials);
     state_->update_volume(*response);
     state_->client_names[options.client] = response->client_name;
+    if (response->is_read_only && !options.is_read_only) state_->readers.insert(options.client);
     options.is_read_only |= response->is_read_only;
   } else if (!is_transient(response.error().code) || !is_volume_known(name)) {
     if (response.error().code == ErrorCode::not_found) state_->volume_keys.erase(name);
     co_return std::unexpected(response.error());
   } else {
     EVAC_CO_TRY(co_await state_->confirm_name(name));
+    options.is_read_only |= state_->readers.contains(options.client);
   }
 
   OpenedVolume& volume = state_->get_volume(name);

@@ -47,8 +47,10 @@ class OwnershipMonitorTest : public testing::Test {
 
   bool accepts_write(Connection& connection) {
     monitor.check_operation(connection, {}, make_operation(connection, true, 99), history_);
-    return !simulator_.get_failure();
+    return !has_failure();
   }
+
+  bool has_failure() const { return simulator_.get_failure().has_value(); }
 
  private:
   Operation make_operation(const Connection& connection, bool is_write, WriteId id) {
@@ -101,6 +103,17 @@ TEST_F(OwnershipMonitorTest, RejectsWriteAfterZerosOfAnotherSession) {
   check_read(connection, 1);
   check_read(connection, 0);
   EXPECT_FALSE(accepts_write(connection));
+}
+
+TEST_F(OwnershipMonitorTest, RejectsChangeUnderTheLastWriterWithoutAFurtherWrite) {
+  add_write(open_session(), 2).end = Duration::max();
+  Connection& connection = open_session();
+  volume.sessions.last_writer = connection.token.id;
+  commit_volume();
+  check_read(connection, 1);
+  EXPECT_FALSE(has_failure());
+  check_read(connection, 2);
+  EXPECT_TRUE(has_failure());
 }
 
 TEST_F(OwnershipMonitorTest, AcceptsChangeByAWriteInProgress) {

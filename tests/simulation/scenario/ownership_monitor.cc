@@ -72,11 +72,11 @@ bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
     if (std::ranges::count(volume.fences.owners, connection.host) > 0) return true;
     if (sessions.last_writer == connection.token.id ||
         std::ranges::count(connection.token.predecessors, sessions.last_writer) > 0) {
-      // A claim of the cache shows that it was valid until then.
-      if (sessions.writer &&
-          (sessions.last_writer == connection.token.id || index <= connection.first_state_index)) {
-        return false;
-      }
+      // A claim of the cache shows that it was valid until then. A connection stays refused after
+      // the cause has ended.
+      const bool has_claimed = sessions.last_writer == connection.token.id &&
+                               connection.first_write_end != Duration::max();
+      if (sessions.writer && (has_claimed || index <= connection.first_state_index)) return false;
       continue;
     }
     if (sessions.writer || (volume.has_owner() && volume.owner != connection.host)) return true;
@@ -111,7 +111,14 @@ void OwnershipMonitor::check_operation(Connection& connection, BlockAddress addr
   Cache& cache = connection.cache;
   if (operation.is_write) check_write(connection, operation);
   if (is_shared(cache.volume) || cache.connection_number != connection.number) return;
-  if (!operation.is_write) check_read(cache, address, operation, history);
+  if (!operation.is_write && cache.ban.time == Duration::max()) {
+    check_read(cache, address, operation, history);
+    const SessionState& sessions = states_.at(cache.volume).back().record.sessions;
+    if (cache.ban.time != Duration::max() && sessions.last_writer != TokenId::none &&
+        sessions.last_writer == connection.token.id) {
+      simulator_.report_failure(cache.ban.cause);
+    }
+  }
   cache.operations[address].push_back(operation);
 }
 
@@ -151,7 +158,6 @@ void OwnershipMonitor::ban_other_writers(const Connection& writer, const Operati
 
 void OwnershipMonitor::check_read(Cache& cache, BlockAddress address, const Operation& read,
                                   const std::deque<Operation>& history) {
-  if (cache.ban.time != Duration::max()) return;
   for (const Operation& earlier : cache.operations[address]) {
     if (earlier.end >= read.start) continue;
     const size_t end = std::min(read.range.end, earlier.range.end);

@@ -13,6 +13,7 @@ namespace evac::simulation {
 /// - Only a host that the map has recorded as the owner writes.
 /// - A cache writes no more after `volume fence`, after another cache has written since its own
 ///   first write, or after it has seen a block change that none of its writes explains.
+/// - The last writer that the map records sees no such change.
 /// - A connection writes no more once a later connection of its cache has written.
 class OwnershipMonitor {
  public:
