@@ -38,12 +38,15 @@ A writable open costs one commit of the map, and its first write one more. Later
 ## What the simulation checks
 
 The monitor follows caches instead of generations, so it shares no rule with the product. A cache may write only if it has seen no
-foreign change, and nobody has written since its first write. Two exemptions went:
+foreign change, and nobody has written since its first write. The last writer must see no such change at all. Two exemptions went:
 
 - An abandoned write could overwrite a later acknowledged write of an earlier open.
 - A block that was read before the first write could change by any write of the same host.
 
 One came: before its first write, the destination of a migration can see an unanswered write of its own guest appear.
+
+The random seeds caught four planted client bugs within 300 seeds each, but missed a reconnection that reuses its activation. Most
+planted bugs therefore name a scripted test.
 
 ## What failed
 
@@ -55,5 +58,7 @@ One came: before its first write, the destination of a migration can see an unan
 - **A connection that ends without a close leaves the volume unsettled.** Until the sweep ends, a session's reads need the whole
   write set. In a scripted drain beside two disks with bad sectors, such reads timed out, where those of a settled volume succeed.
   The gateway could report that it has no write in progress, and keep the volume settled. That is not built.
+- **A trim beside a dead server filled the index of a small disk.** It queried 16 extents at once, saw no pressure, and then wrote
+  all their unsettled holes. Such extents now take turns, and each repeats its query.
 - **Two errors of the checker:** [seed 74994](seed-74994-read-through-closed-handle.md), and seed 988, in which a connection stayed
   refused after its host was unfenced.

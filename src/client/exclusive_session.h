@@ -36,8 +36,8 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
                                  BlockPatch patch) override {
     return writer_.write_patch(block_number, std::move(patch), connection.gate);
   }
-  Task<Result<std::vector<bool>>> zero_blocks(const Connection& /*connection*/,
-                                              ExtentRange range) override {
+  Task<Result<ZeroedBlocks>> zero_blocks(const Connection& /*connection*/,
+                                         ExtentRange range) override {
     return writer_.find_zeroed_blocks(range);
   }
 

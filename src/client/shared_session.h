@@ -28,10 +28,9 @@ class SharedSession final : public VolumeSession {
     const ExtentRange run = get_blocks().get_layout().find_run(block_number, patch.count_blocks());
     return writer_.write_range(run, std::move(patch.data), connection.gate);
   }
-  Task<Result<std::vector<bool>>> zero_blocks(const Connection& connection,
-                                              ExtentRange range) override {
+  Task<Result<ZeroedBlocks>> zero_blocks(const Connection& connection, ExtentRange range) override {
     EVAC_CO_TRY(co_await writer_.write_range(range, {}, connection.gate));
-    co_return std::vector(range.block_count, true);
+    co_return ZeroedBlocks{std::vector(range.block_count, true)};
   }
 
   SessionReport make_report() const override {

@@ -182,13 +182,12 @@ Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) 
 
 Task<Result<void>> VolumeHandle::zero_extent_range(Request& request, ExtentRange range,
                                                    ByteRange bytes) {
-  const std::vector<bool> is_zeroed =
-      EVAC_CO_TRY(co_await session_->zero_blocks(connection_, range));
+  const ZeroedBlocks zeroed = EVAC_CO_TRY(co_await session_->zero_blocks(connection_, range));
   record_progress(request, is_shared());
   RunList runs;
   ByteRange contiguous;
   for (uint32_t index = 0; index < range.block_count; ++index) {
-    if (is_zeroed[index]) continue;
+    if (zeroed.is_zeroed[index]) continue;
     const ByteRange part = clip_to_block(bytes, blocks_.get_block_number(range, index));
     if (part.offset != contiguous.offset + contiguous.length) {
       append_runs(std::exchange(contiguous, {part.offset, 0}), true, runs);

@@ -63,8 +63,8 @@ Task<Result<void>> VolumeSession::write_patch(const Connection& /*connection*/,
   co_return make_read_only_error(get_record().name);
 }
 
-Task<Result<std::vector<bool>>> VolumeSession::zero_blocks(const Connection& /*connection*/,
-                                                           ExtentRange /*range*/) {
+Task<Result<ZeroedBlocks>> VolumeSession::zero_blocks(const Connection& /*connection*/,
+                                                      ExtentRange /*range*/) {
   co_return make_read_only_error(get_record().name);
 }
 

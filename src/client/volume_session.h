@@ -2,6 +2,7 @@
 
 #include "client/cached_volume.h"
 #include "client/request_deadlines.h"
+#include "runtime/semaphore.h"
 
 namespace evac {
 
@@ -13,6 +14,13 @@ struct BlockPatch {
   uint32_t length = 0;
   /// `length` bytes, or empty for zeros.
   Buffer data;
+};
+
+struct ZeroedBlocks {
+  /// For each block of a range, whether it is zeroed without a call of `write_patch`.
+  std::vector<bool> is_zeroed;
+  /// The caller keeps it until it has written the other blocks.
+  std::optional<Semaphore::Permit> permit;
 };
 
 /// What some connections of one client to one volume share. It ends with the last of them. This
@@ -59,9 +67,7 @@ class VolumeSession : public CachedVolume::Observer {
   /// Writes a run. Precondition of this and the next: `prepare_write` has succeeded.
   virtual Task<Result<void>> write_patch(const Connection& connection, uint64_t block_number,
                                          BlockPatch patch);
-  /// Returns for each block of `range` whether it is zeroed without a call of `write_patch`.
-  virtual Task<Result<std::vector<bool>>> zero_blocks(const Connection& connection,
-                                                      ExtentRange range);
+  virtual Task<Result<ZeroedBlocks>> zero_blocks(const Connection& connection, ExtentRange range);
 
   virtual SessionReport make_report() const;
   void observe_record(const VolumeRecord& /*record*/) override {}

@@ -16,9 +16,9 @@ constexpr Duration kRepairTimeout = 30s;
 constexpr Duration kRepairPollInterval = 100ms;
 
 /// True if only a silent member keeps a trim from skipping many holes, whose records could fill an
-/// index. The controllers then replace that member without a grace period, if they miss it too.
-bool awaits_repair(const HoleMap& holes) {
-  if (!holes.is_index_filling || holes.has_all_answers) return false;
+/// index.
+bool has_many_unsettled_holes(const HoleMap& holes) {
+  if (holes.has_all_answers) return false;
   size_t unsettled_count = 0;
   for (size_t index = 0; index < holes.is_hole.size(); ++index) {
     unsettled_count += holes.is_unwritten[index] && !holes.is_hole[index] ? 1 : 0;
@@ -118,7 +118,7 @@ void VolumeWriter::forget_settled_writes() {
   });
 }
 
-Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange range) {
+Task<Result<ZeroedBlocks>> VolumeWriter::find_zeroed_blocks(ExtentRange range) {
   const uint32_t count = range.block_count;
   std::vector<bool> is_zeroed(count);
   // The zeros of such a write, also of one that starts during the query, can lack their third copy.
@@ -134,20 +134,29 @@ Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange ran
   for (uint32_t index = 0; index < count; ++index) is_zeroed[index] = !has_open_write(index);
   HoleMap holes = EVAC_CO_TRY(co_await find_holes());
   const TimePoint deadline = get_now() + std::min(blocks_.get_io_timeout(), kRepairTimeout);
-  while (awaits_repair(holes) && state_.is_writing() && get_now() < deadline) {
-    co_await blocks_.evict_unreachable_member(range.extent_index);
-    co_await sleep_for(kRepairPollInterval);
+  std::optional<Semaphore::Permit> permit;
+  while (has_many_unsettled_holes(holes) && state_.is_writing()) {
+    if (holes.is_index_filling && get_now() < deadline) {
+      // The controllers replace the member without a grace period, if they miss it too.
+      permit.reset();
+      co_await blocks_.evict_unreachable_member(range.extent_index);
+      co_await sleep_for(kRepairPollInterval);
+    } else if (permit) {
+      break;
+    } else {
+      permit.emplace(co_await hole_writes_.acquire());
+    }
     holes = EVAC_CO_TRY(co_await find_holes());
   }
   // The holes can hide an unacknowledged write of a later writer.
-  if (holes.is_fenced || !state_.is_writing()) co_return std::vector<bool>(count);
+  if (holes.is_fenced || !state_.is_writing()) co_return ZeroedBlocks{std::vector<bool>(count)};
   for (uint32_t index = 0; index < count; ++index) {
     is_zeroed[index] = is_zeroed[index] && holes.is_hole[index] && !has_open_write(index);
   }
   // A fence needs only one member of the write set, which a write reaches and a read quorum can
   // miss.
   if (!holes.has_all_answers && std::ranges::count(is_zeroed, false) == 0) is_zeroed[0] = false;
-  co_return is_zeroed;
+  co_return ZeroedBlocks{std::move(is_zeroed), std::move(permit)};
 }
 
 Task<void> VolumeWriter::wait_until_idle() {

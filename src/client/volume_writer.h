@@ -38,8 +38,7 @@ class VolumeWriter {
   /// If the caller is cancelled, the write continues within its generation, and later reads of its
   /// blocks wait for it.
   Task<Result<void>> write_patch(uint64_t block_number, BlockPatch patch, const WriteGate& gate);
-  /// Returns for each block of `range` whether zeroing it needs no write.
-  Task<Result<std::vector<bool>>> find_zeroed_blocks(ExtentRange range);
+  Task<Result<ZeroedBlocks>> find_zeroed_blocks(ExtentRange range);
   Task<void> wait_until_idle();
 
   /// Makes the writes in progress precede the later reads of the connections from
@@ -134,6 +133,9 @@ class VolumeWriter {
   /// The results of the latest acknowledged partial writes, oldest first, which save the next one
   /// a read. Within one epoch and generation, only this writer changes them.
   std::vector<CachedBlock> cached_blocks_;
+  /// Trims write the unsettled holes of one extent at a time, so that the query of the next one
+  /// sees the space that they take in the index.
+  Semaphore hole_writes_{1};
   TaskScope block_tasks_;
 };
 

@@ -86,7 +86,9 @@ TEST_F(FullMemberReturnTest, MapStopsChangingIfNeitherDiskHasSpace) {
     co_await sleep_for(2 * kStartTime);
     EXPECT_EQ(map.find_entry(extent)->epoch, epoch);
     EXPECT_EQ(map.get_leader()->blocked.extent_count, 1);
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kBlockCount - 1)), 2);
+    const auto data =
+        EVAC_CO_TRY(co_await volume->read(uint64_t{kBlockCount - 1} * kBlockSize, kBlockSize));
+    EXPECT_EQ(data[0].get_span().back(), std::byte{2});
     const Result<void> missed_overwrite =
         co_await volume->write(uint64_t{kBlockCount - 1} * kBlockSize, make_block(3));
     EXPECT_KNOWN_FAILURE(EXPECT_TRUE(missed_overwrite));

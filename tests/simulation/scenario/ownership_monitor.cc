@@ -18,7 +18,7 @@ Uuid get_activation_id(const VolumeRecord& volume) {
 void OwnershipMonitor::observe_commit() {
   const auto get_key = [](const VolumeRecord& volume) {
     return std::tie(volume.owner, volume.fences.owners, volume.generation,
-                    volume.sessions.last_claim);
+                    volume.sessions.last_claim, volume.sessions.last_writer);
   };
   for (const auto& [id, volume] : map_.get_volumes()) {
     std::vector<State>& states = states_[id];
