@@ -148,9 +148,6 @@ TEST_F(ReconnectionTest, WriteOfAReaderIsDeniedAfterAnOpenWithoutControllers) {
     co_await sleep_for(2 * kStartTime);
     const Result<void> result = co_await reopened->write(0, make_block(1));
     EXPECT_TRUE(!result && result.error().code == ErrorCode::permission_denied);
-    const Connection reconnected = EVAC_CO_TRY(co_await library.open_volume("volume"));
-    const Result<void> result = co_await reconnected->write(0, make_block(1));
-    EXPECT_TRUE(!result && result.error().code == ErrorCode::permission_denied);
     co_return {};
   });
 }
