@@ -141,6 +141,7 @@ TEST_F(DelayedWriteTest, WriteThatHasTimedOutChangesNoLaterRead) {
     // A read times out for as long as it cannot decide the write.
     while (first_value == -1) first_value = co_await read_block(owner);
     co_await sleep_for(10s);
+    EXPECT_THAT(first_value, testing::AnyOf(0, kDelayedValue));
     EXPECT_EQ(co_await read_block(owner), first_value);
     co_return {};
   });
