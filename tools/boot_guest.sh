@@ -66,5 +66,6 @@ exec qemu-system-x86_64 -accel "tcg${version:+,thread=single}" \
   -cpu Westmere -smp 2 -m 1G -display none -serial stdio -no-reboot \
   -nic user,model=virtio-net-pci,net=127.0.0.0/24,host=127.0.0.1,ipv6=off \
   -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
-  -kernel "$directory/vmlinuz" -initrd "$root.cpio" -append 'console=ttyS0 loglevel=1 panic=-1' \
+  -kernel "$directory/vmlinuz" -initrd "$root.cpio" \
+  -append 'console=ttyS0 loglevel=1 panic=-1 net.ifnames=0' \
   "${@:2}"
