@@ -20,7 +20,8 @@ evac_add_component(etcd DIRECTORIES etcd/client etcd/launcher LINKS evac_config)
 evac_add_component(health DIRECTORIES disk/health LINKS evac_config ZLIB::ZLIB ${CSV_LIBRARY}
                    PkgConfig::blkid)
 evac_add_component(device DIRECTORIES disk/device LINKS evac_health evac_keys PkgConfig::uring)
-evac_add_component(engine DIRECTORIES disk/engine disk/engine/migration LINKS evac_device)
+evac_add_component(engine DIRECTORIES disk/engine disk/engine/log disk/engine/migration
+                   LINKS evac_device)
 evac_add_component(server DIRECTORIES server server/copy server/disks server/migration
                    server/replica LINKS evac_engine)
 evac_add_component(client DIRECTORIES client LINKS evac_protocol)

@@ -44,6 +44,8 @@ struct ServerContext {
   RpcServerGroup* server_group = nullptr;
   /// Null without TLS.
   const CertificateRegistry* certificates = nullptr;
+  /// Null if all writes are direct.
+  WriteLog* write_log = nullptr;
   std::function<Result<RuntimeFile>(const std::string&)> open_runtime_file =
       evac::open_runtime_file;
 };

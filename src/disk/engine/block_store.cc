@@ -3,6 +3,8 @@
 #include "disk/engine/block_reader.h"
 #include "disk/engine/block_writer.h"
 #include "disk/engine/journal_scrubber.h"
+#include "disk/engine/log/disk_log.h"
+#include "disk/engine/log/log_ring.h"
 #include "disk/engine/migration/disk_migration.h"
 #include "disk/engine/salvage.h"
 #include "disk/engine/unlocked_disk.h"
@@ -13,7 +15,8 @@ namespace {
 
 class DiskStore final : public BlockStore {
  public:
-  DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state)
+  DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state,
+            WriteLog* write_log, bool has_new_ring)
       : device_(std::make_unique<MonitoredDevice>(std::move(device))),
         layout_(layout),
         superblock_writer_(*device_, layout),
@@ -21,12 +24,18 @@ class DiskStore final : public BlockStore {
         metadata_(layout_, scheduler_, std::move(state)),
         reader_(layout_, scheduler_, metadata_,
                 std::bind_front(&MonitoredDevice::set_returns_wrong_data, device_.get())),
-        writer_(layout_, scheduler_, metadata_, reader_) {}
+        writer_(layout_, scheduler_, metadata_, reader_),
+        log_(layout_, scheduler_, metadata_, reader_, writer_, write_log) {
+    if (write_log != nullptr && layout_.log_ring) {
+      ring_.emplace(layout_, scheduler_, *write_log, has_new_ring);
+    }
+  }
 
   Uuid get_uuid() const override { return layout_.uuid; }
   MonitoredDevice& get_device() override { return *device_; }
   StoreUsage get_usage() const override {
     StoreUsage usage = metadata_.get_space().get_usage();
+    usage.used_bytes = get_catalog().get_data_block_count() * kBlockSize;
     usage.is_index_filling = get_trim_pressure() == TrimPressure::index_space;
     return usage;
   }
@@ -47,37 +56,44 @@ class DiskStore final : public BlockStore {
   }
   Task<SuperblockRepair> scrub_superblock() override { return superblock_writer_.repair_copies(); }
 
-  std::vector<ExtentId> list_extents() const override { return get_index().list_extents(); }
+  std::vector<ExtentId> list_extents() const override { return get_catalog().list_extents(); }
   std::vector<ExtentId> list_corrupt_extents() const override {
-    return get_index().list_corrupt_extents();
+    return get_catalog().list_corrupt_extents();
   }
   ExtentSummary get_summary(ExtentId extent) const override {
-    return get_index().get_summary(extent);
+    return get_catalog().get_summary(extent);
   }
   BlockInfo get_block_info(ExtentId extent, uint32_t index) const override {
-    return get_index().get_block_info({extent, index});
+    return get_catalog().get_block_info({extent, index});
   }
   bool has_slot(ExtentId extent, uint32_t index) const override {
-    return get_index().get_entry({extent, index}).has_slot();
+    const Frame* const frame = get_catalog().find_visible_frame({extent, index});
+    return frame != nullptr ? !frame->block.data.empty()
+                            : get_index().get_entry({extent, index}).has_slot();
   }
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
                                    uint32_t count) const override {
-    return get_index().get_table(extent, first_index, count);
+    return get_catalog().get_table(extent, first_index, count);
   }
   RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const override {
-    return get_index().get_range_table(extent, first_index, count);
+    return get_catalog().get_range_table(extent, first_index, count);
   }
 
   Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority,
                                  std::function<void()> on_start) override {
-    return reader_.read_block({extent, index}, priority, std::move(on_start));
+    if (!log_.is_enabled())
+      return reader_.read_block({extent, index}, priority, std::move(on_start));
+    return log_.read_block({extent, index}, priority, std::move(on_start));
   }
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                        IoPriority priority,
                                        std::function<void()> on_start) override {
-    return reader_.read_blocks(extent, std::move(indices), priority, std::move(on_start));
+    if (!log_.is_enabled())
+      return reader_.read_blocks(extent, std::move(indices), priority, std::move(on_start));
+    return log_.read_blocks(extent, std::move(indices), priority, std::move(on_start));
   }
   std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
+    if (get_catalog().find_visible_frame({extent, index}) != nullptr) return std::nullopt;
     return reader_.get_read_error_duration({extent, index});
   }
 
@@ -85,13 +101,13 @@ class DiskStore final : public BlockStore {
                                  SpaceClass space_class) override {
     std::vector<Block> blocks;
     blocks.push_back(std::move(block));
-    return writer_.write_blocks(extent, std::move(blocks), priority, space_class);
+    return log_.write_blocks(extent, std::move(blocks), priority, space_class, {});
   }
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
                                   SpaceClass space_class,
                                   std::function<void()> on_written) override {
-    return writer_.write_blocks(extent, std::move(blocks), priority, space_class,
-                                std::move(on_written));
+    return log_.write_blocks(extent, std::move(blocks), priority, space_class,
+                             std::move(on_written));
   }
   Task<Result<void>> trim_range(ExtentId extent, uint32_t first_index, uint32_t block_count,
                                 Version version, IoPriority priority,
@@ -100,14 +116,18 @@ class DiskStore final : public BlockStore {
   }
   Task<Result<void>> change_version(ExtentId extent, uint32_t index, Version stored_version,
                                     Version new_version) override {
-    return writer_.change_version({extent, index}, stored_version, new_version);
+    return log_.run_after_frames(
+        {extent, index, new_version},
+        writer_.change_version({extent, index}, stored_version, new_version));
   }
   Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                       SpaceClass space_class) override {
     return writer_.write_lost_block({extent, index}, version, space_class);
   }
   Task<Result<void>> revert_block(ExtentId extent, Block block, Version corrupt_version) override {
-    return writer_.revert_block(extent, std::move(block), corrupt_version);
+    const DiskLog::Scope scope{extent, block.index, block.version};
+    return log_.run_after_frames(scope,
+                                 writer_.revert_block(extent, std::move(block), corrupt_version));
   }
   Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                      SpaceClass space_class) override {
@@ -118,19 +138,14 @@ class DiskStore final : public BlockStore {
   }
 
   Task<Result<void>> raise_floor(ExtentId extent, Version floor) override {
-    JournalWriter& journal = metadata_.get_journal();
     if (floor <= get_index().get_floor(extent)) co_return {};
-    if (journal.is_backlogged()) {
-      co_return make_error(ErrorCode::retry, "queued_bytes={} are waiting for a journal commit",
-                           journal.get_queued_size());
-    }
-    const JournalPosition position = EVAC_CO_TRY(metadata_.raise_floor(extent, floor));
-    co_return co_await journal.commit(position);
+    co_return co_await log_.run_after_frames({extent}, commit_floor(extent, floor));
   }
   bool has_incomplete_write(ExtentId extent, Version highest_version,
                             std::optional<uint32_t> index) const override {
     return writer_.has_request(extent, highest_version, index) ||
-           metadata_.has_pending_put(extent, highest_version, index);
+           metadata_.has_pending_put(extent, highest_version, index) ||
+           log_.has_incomplete_write(extent, highest_version, index);
   }
   std::vector<TrimmedExtent> list_trimmed_extents() const override {
     return get_index().list_trimmed_extents();
@@ -160,17 +175,28 @@ class DiskStore final : public BlockStore {
     co_return co_await store::scrub_journal(layout_, scheduler_, metadata_.get_journal());
   }
   Task<Result<void>> read_back_journal(IoPriority priority) override {
-    return store::read_back_journal(layout_, scheduler_, metadata_.get_journal(), priority,
-                                    journal_read_back_);
+    EVAC_CO_TRY(co_await log_.wait_for_all_frames());
+    co_return co_await store::read_back_journal(layout_, scheduler_, metadata_.get_journal(),
+                                                priority, journal_read_back_);
   }
   CommitPosition get_opening_position() const override {
-    const CommitPosition position = metadata_.get_journal().get_opening_position();
+    CommitPosition position = metadata_.get_journal().get_opening_position();
+    position.streams = log_.get_opening_positions();
     // Until its first commit, a migrated journal has exactly the contents of the old one.
     return position.session_id == kMigrationSessionId ? layout_.migrated_position.value_or(position)
                                                       : position;
   }
   void set_commit_observer(CommitObserver observer) override {
-    metadata_.get_journal().set_commit_observer(std::move(observer));
+    log_.set_commit_observer(std::move(observer));
+  }
+
+  LogStatistics get_log_statistics() const override {
+    LogStatistics statistics = log_.get_statistics();
+    if (ring_) ring_->add_statistics(statistics);
+    return statistics;
+  }
+  void set_log_host_eligible(bool is_eligible) override {
+    if (ring_) ring_->get_handle().is_eligible = is_eligible;
   }
 
   Revision get_map_revision() const override { return metadata_.get_journal().get_map_revision(); }
@@ -179,12 +205,23 @@ class DiskStore final : public BlockStore {
   }
 
   Task<Result<void>> wait_for_checkpoint() { return metadata_.get_journal().wait_for_repairs(); }
+  Task<Result<void>> replay_log() { return log_.replay_frames(); }
 
  private:
   const BlockIndex& get_index() const { return metadata_.get_index(); }
   void erase_extent(ExtentId extent) {
     writer_.fail_requests(extent);
-    metadata_.drop_extent(extent);
+    metadata_.drop_extent(extent, log_.drop_frames(extent));
+  }
+  const LoggedWrites& get_catalog() const { return log_.get_catalog(); }
+  Task<Result<void>> commit_floor(ExtentId extent, Version floor) {
+    JournalWriter& journal = metadata_.get_journal();
+    if (journal.is_backlogged()) {
+      co_return make_error(ErrorCode::retry, "queued_bytes={} are waiting for a journal commit",
+                           journal.get_queued_size());
+    }
+    const JournalPosition position = EVAC_CO_TRY(metadata_.raise_floor(extent, floor));
+    co_return co_await journal.commit(position);
   }
 
   std::unique_ptr<MonitoredDevice> device_;
@@ -194,6 +231,8 @@ class DiskStore final : public BlockStore {
   Metadata metadata_;
   BlockReader reader_;
   BlockWriter writer_;
+  DiskLog log_;
+  std::optional<LogRing> ring_;
   Semaphore journal_scrub_lock_{1};
   /// The opening has read the earlier pages.
   JournalReadBack journal_read_back_{metadata_.get_journal().get_opening_position().sequence};
@@ -222,6 +261,22 @@ Task<Result<void>> follow_device_growth(Device& device, Layout& layout) {
   co_return co_await write_superblock(device, layout);
 }
 
+/// Gives the disk a ring if it should have one and has none. Returns true if it has done so.
+Task<Result<bool>> create_ring(Device& device, Layout& layout, SlotAllocator& allocator,
+                               const WriteLog* log) {
+  if (log == nullptr || layout.log_ring) co_return false;
+  layout.log_ring =
+      plan_ring(layout, allocator, device.get_properties().is_rotational, log->get_options());
+  if (!layout.log_ring) co_return false;
+  std::set<uint32_t> shared_slots;
+  take_ring_slots(layout, allocator, shared_slots);
+  EVAC_CHECK(shared_slots.empty());
+  layout.required_features |= kWriteLogFeature;
+  ++layout.rewrite_count;
+  EVAC_CO_TRY(co_await write_superblock(device, layout));
+  co_return true;
+}
+
 /// If the current half has no room for the rest of its checkpoint, starts a new checkpoint in the
 /// other half and returns true. A crash before its end leaves a journal that is recognized as
 /// damaged.
@@ -241,6 +296,7 @@ Task<Result<void>> format_disk(Device& device, store::Superblock superblock) {
 
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options) {
+  WriteLog* const log = options.write_log;
   store::UnlockedDisk disk =
       EVAC_CO_TRY(co_await store::unlock_disk(std::move(device), std::move(options)));
   store::Layout& layout = disk.layout;
@@ -251,10 +307,14 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
       *disk.device, layout, decoder, [&] { return store::recover_state(*disk.device, layout); }));
   const bool is_new_journal = state.is_salvaged || store::restart_full_half(layout, state.tail);
   EVAC_CO_TRY(co_await store::follow_device_growth(*disk.device, layout));
-  auto opened =
-      std::make_unique<store::DiskStore>(std::move(disk.device), layout, std::move(state));
+  // A salvage can be repeated, and would then find blocks in the slots that it has found free.
+  const bool has_new_ring = EVAC_CO_TRY(co_await store::create_ring(
+      *disk.device, layout, state.allocator.value(), state.is_salvaged ? nullptr : log));
+  auto opened = std::make_unique<store::DiskStore>(std::move(disk.device), layout, std::move(state),
+                                                   log, has_new_ring);
   // The new journal keeps no write until its checkpoint is complete.
   if (is_new_journal) EVAC_CO_TRY(co_await opened->wait_for_checkpoint());
+  EVAC_CO_TRY(co_await opened->replay_log());
   co_return opened;
 }
 

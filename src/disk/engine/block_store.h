@@ -6,14 +6,18 @@
 #include "disk/engine/block_catalog.h"
 #include "disk/engine/block_io.h"
 #include "disk/engine/journal_control.h"
+#include "disk/engine/log_control.h"
 #include "disk/engine/record_store.h"
 #include "disk/engine/space_control.h"
 #include "disk/engine/superblock_control.h"
 
 namespace evac {
 
-/// The key of a record that marks a disk whose index was rebuilt from its slot headers. Its blocks
-/// can be outdated, so they prove nothing until a peer has confirmed them.
+class WriteLog;
+
+/// The key of a record that marks a disk whose index was rebuilt from its slot headers, or that has
+/// lost its write log. Its blocks can be outdated, so they prove nothing until a peer has confirmed
+/// them.
 inline constexpr std::string_view kSalvagedKey = "scrub-salvaged";
 /// Likewise for a disk that came from another server, and so can be an outdated copy.
 inline constexpr std::string_view kRelocatedKey = "relocated";
@@ -26,6 +30,7 @@ class BlockStore : public BlockCatalog,
                    public BlockIo,
                    public SpaceControl,
                    public JournalControl,
+                   public LogControl,
                    public SuperblockControl {
  public:
   ~BlockStore() override = default;
@@ -70,6 +75,8 @@ struct StoreOptions {
   uint32_t extent_blocks = 0;
   /// The unwrapped key of an encrypted disk.
   std::string disk_key;
+  /// Without it, all writes are direct, and a disk that is bound to a ring has lost that ring.
+  WriteLog* write_log = nullptr;
 };
 
 /// Makes an empty store of a device that store::read_superblock has found blank.
@@ -78,7 +85,8 @@ Task<Result<void>> format_disk(Device& device, store::Superblock superblock);
 /// Opens the store on a device that format_disk has formatted. Any other device (blank,
 /// of another cluster or a newer format, with foreign data) is refused and left unchanged.
 /// A disk of an older format is migrated. After ErrorCode::unavailable, another attempt can
-/// succeed.
+/// succeed. It waits for the rings to which the disk is bound, so open a server's disks
+/// concurrently.
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options);
 

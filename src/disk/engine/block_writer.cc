@@ -119,6 +119,16 @@ bool BlockWriter::has_request(ExtentId extent, Version highest_version,
   });
 }
 
+bool BlockWriter::has_request_from(BlockKey key, Version lowest_version) const {
+  return std::ranges::any_of(requests_, [&](const Request& request) {
+    return request.extent == key.extent &&
+           std::ranges::any_of(request.blocks, [&](const Block& block) {
+             return key.index - block.index < std::max(request.trimmed_block_count, 1U) &&
+                    block.version >= lowest_version;
+           });
+  });
+}
+
 void BlockWriter::fail_requests(ExtentId extent) {
   for (Request& request : requests_) {
     if (request.extent != extent || request.result) continue;
@@ -411,14 +421,7 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32
         metadata_.claim_slot(key, {block.version, EVAC_TRY(slot)}, request.space_class);
     if (!claim && !claims.empty()) break;
     claims.push_back(EVAC_TRY(claim));
-    const uint64_t hash = block.hash != 0 ? block.hash : compute_hash(block.data.get_span());
-    buffers.push_back(build_slot_header(layout_.uuid, {.key = key,
-                                                       .version = block.version,
-                                                       .data_checksum = block.checksum,
-                                                       .data_hash = hash,
-                                                       .join = join}));
-    const bool is_aligned = reinterpret_cast<uintptr_t>(block.data.data()) % kPageSize == 0;
-    buffers.push_back(is_aligned ? block.data : Buffer::copy_from(block.data.get_span()));
+    append_slot_pages(layout_.uuid, key, block, join, buffers);
     ++request.next_block;
   }
   return claims;

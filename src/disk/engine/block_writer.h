@@ -28,6 +28,9 @@ class BlockWriter {
   /// True if a block of `extent` with a version up to `highest_version` is still being written.
   /// `index` restricts it to one block.
   bool has_request(ExtentId extent, Version highest_version, std::optional<uint32_t> index) const;
+  /// True if the block is being written at `lowest_version` or above.
+  bool has_request_from(BlockKey key, Version lowest_version) const;
+  CacheFlusher& get_flusher() { return flusher_; }
   /// Fails the incomplete requests of `extent`.
   void fail_requests(ExtentId extent);
 

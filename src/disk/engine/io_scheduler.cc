@@ -56,6 +56,9 @@ constexpr double kCommitHandicap = 12;
 constexpr int64_t kOverdueWriteAge = 6;
 /// Older reads and commits do not yield to overdue writes.
 constexpr int64_t kMaximumYieldingAge = 24;
+/// The host of a ring serves only the clients that have waited this long. Other replicas take most
+/// of its reads.
+constexpr Duration kLogClientWait = 40ms;
 /// Bounds the cost of a decision in a volume's deep queue, whose later streams have later
 /// deadlines.
 constexpr size_t kExaminedStreamCount = 8;
@@ -153,6 +156,7 @@ Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
     scheduler_.uncommitted_arrival_time_ = TimePoint::max();
     scheduler_.commit_start_time_ = request.start_time;
   }
+  if (kind_ == IoKind::log) scheduler_.log_request_time_ = request.start_time;
   end_offset_ = offset + size;
   Result<void> result = co_await transfer;
   has_failed_request_ = !result;
@@ -235,7 +239,7 @@ void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, u
                        : now;
     return;
   }
-  if (stream.kind_ == IoKind::journal_commit) return;
+  if (stream.kind_ == IoKind::journal_commit || stream.kind_ == IoKind::log) return;
   if (stream.kind_ == IoKind::write) {
     uncommitted_arrival_time_ = std::min(uncommitted_arrival_time_, stream.arrival_time_);
   }
@@ -249,17 +253,20 @@ TimePoint IoScheduler::get_due_time(const Queue& queue) {
   const TimePoint virtual_time = stream.kind_ == IoKind::flush
                                      ? queue.waiting_since
                                      : get_share(stream.priority_).virtual_time;
-  return virtual_time + (is_rotational() ? kRotationalFloorInterval : kSolidStateFloorInterval);
+  // A turn as the host of a ring does not count against the minimum share.
+  return std::max(virtual_time, log_request_time_) +
+         (is_rotational() ? kRotationalFloorInterval : kSolidStateFloorInterval);
 }
 
 bool IoScheduler::yields_to_turn(const IoStream& client, TimePoint virtual_time) const {
   const TimePoint now = get_now();
+  if (client.kind_ == IoKind::log) return false;
   return now < turn_.end_time && (std::max(virtual_time, now) >= turn_.due_time ||
                                   (turn_.is_critical && client.kind_ == IoKind::read));
 }
 
 Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
-  if (priority == IoPriority::scrub) return 0s;
+  if (priority == IoPriority::scrub || kind == IoKind::log) return 0s;
   if (kind == IoKind::journal_commit && commit_waiter_count_ > 0) return 0s;
   return std::min(budget_.get_wait(kind == IoKind::read, service_time_, latency_ratio_),
                   kMaximumClientWait);
@@ -267,6 +274,7 @@ Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
 
 Duration IoScheduler::get_queueing_handicap(IoKind kind) const {
   if (!is_rotational() || kind == IoKind::read) return 0s;
+  if (kind == IoKind::log) return -kLogClientWait;
   double handicap = shares_[0].stream_count > 0 ? kWriteHandicapBesideCopies : kWriteHandicap;
   if (kind == IoKind::journal_commit) handicap = kCommitHandicap;
   return from_seconds(handicap * to_seconds(service_time_));
@@ -304,7 +312,18 @@ Duration IoScheduler::get_remaining_pause(IoPriority priority) {
   return elapsed_time <= active_share * kPausePeriod ? 0s : kPausePeriod - elapsed_time;
 }
 
+bool IoScheduler::has_client_behind_log() {
+  bool is_found = false;
+  clients_.visit_candidates(kExaminedStreamCount, [&](IoStream& client, TimePoint /*virtual_time*/,
+                                                      TimePoint /*turn_time*/) {
+    is_found |= get_now() - client.enqueue_time_ > kLogClientWait &&
+                (client.kind_ != IoKind::journal_commit || commit_waiter_count_ > 0);
+  });
+  return is_found;
+}
+
 bool IoScheduler::can_continue(const IoStream& stream) {
+  if (stream.kind_ == IoKind::log) return !has_client_behind_log();
   if (!stream.is_background() || !is_rotational()) return false;
   if (clients_.is_empty()) return get_now() < starved_turn_end_time_;
   return get_remaining_time(stream.priority_) >= kRotationalSlotTime;
@@ -319,7 +338,8 @@ void IoScheduler::enqueue_stream(IoStream& stream) {
   if (stream.kind_ == IoKind::journal_commit && !stream.end_offset_) {
     // The commits of a busy disk stay a handicap apart.
     stream.arrival_time_ = std::clamp(uncommitted_arrival_time_, commit_start_time_, now);
-  } else if (!is_continuing || stream.kind_ == IoKind::read || stream.has_failed_request_) {
+  } else if (!is_continuing || stream.kind_ == IoKind::read || stream.kind_ == IoKind::log ||
+             stream.has_failed_request_) {
     stream.arrival_time_ = now;
   }
   if (stream.is_background()) {
@@ -341,6 +361,7 @@ void IoScheduler::enqueue_stream(IoStream& stream) {
 void IoScheduler::remove_stream(IoStream& stream) {
   if (stream.state_ == IoStream::State::granted) {
     --granted_count_;
+    if (stream.kind_ == IoKind::log) is_log_granted_ = false;
     if (stream.is_background()) --granted_background_count_;
   } else {
     dequeue_stream(stream);
@@ -364,6 +385,7 @@ void IoScheduler::dispatch_streams() {
     dequeue_stream(*stream);
     stream->state_ = IoStream::State::granted;
     ++granted_count_;
+    if (stream->kind_ == IoKind::log) is_log_granted_ = true;
     if (stream->is_background()) ++granted_background_count_;
     stream->granted_.notify_all();
   }
@@ -371,7 +393,7 @@ void IoScheduler::dispatch_streams() {
 
 IoStream* IoScheduler::select_stream() {
   // A hard disk would seek between a background stream and the clients, whatever its queue depth.
-  if (is_rotational() && granted_background_count_ > 0) return nullptr;
+  if (is_rotational() && (granted_background_count_ > 0 || is_log_granted_)) return nullptr;
   const auto is_waiting = [](const Queue& queue) { return !queue.streams.empty(); };
   auto* const highest = std::ranges::find_if(queues_, is_waiting);
   if (highest == queues_.end() ||
@@ -383,6 +405,7 @@ IoStream* IoScheduler::select_stream() {
   // Small critical copies and their flushes share a turn. Otherwise each would wait for its own.
   if (turn_.is_critical && highest > &queues_[kCriticalQueueIndex]) turn_.end_time = {};
   const Candidate client = select_client_stream(true);
+  if (client.stream != nullptr && client.stream->kind_ == IoKind::log) return client.stream;
   const TimePoint due_time = get_due_time(*highest);
   const bool has_clients = client.stream != nullptr || (is_rotational() && granted_count_ > 0);
   if (has_clients && (is_rotational() ? client.virtual_time : now) < due_time) return client.stream;

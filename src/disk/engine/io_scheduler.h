@@ -12,7 +12,8 @@ namespace evac::store {
 
 class IoScheduler;
 struct JournalCommitTag {};
-enum class IoKind : uint8_t { read, write, journal_commit, flush };
+/// `log` is for the requests to a ring of the write log, which have IoPriority::client.
+enum class IoKind : uint8_t { read, write, journal_commit, flush, log };
 
 /// A sequence of device requests at one priority. It holds one of the device's queue entries from
 /// acquire() until release() or destruction. A stream that is preempted between two requests
@@ -165,11 +166,16 @@ class IoScheduler {
   /// Returns the client with the earliest deadline, if there is one.
   Candidate select_client_stream(bool skips_yielding_clients);
   bool has_overdue_write();
+  /// True if a client has waited too long for the requests to a ring.
+  bool has_client_behind_log();
   bool yields_to_overdue_write(const IoStream& client, TimePoint virtual_time) const;
   IoStream& select_background_stream(Queue& queue) const;
 
   Device& device_;
   TimePoint client_activity_end_;
+  /// The start of the latest request to a ring of the write log.
+  TimePoint log_request_time_;
+  bool is_log_granted_ = false;
   ClientQueue<IoStream> clients_;
   std::array<Queue, kQueueCount> queues_;
   /// Of ordinary and of critical background streams.

@@ -2,6 +2,28 @@
 
 namespace evac::store {
 
+void LogState::set_position(LogPosition new_position) {
+  position = std::move(new_position);
+  std::erase_if(cancellations,
+                [&](const auto& element) { return element.second <= position.first_frame; });
+}
+
+void LogState::cancel_frames(ExtentId extent, uint64_t end_number) {
+  if (end_number > position.first_frame) cancellations[extent] = end_number;
+}
+
+bool LogState::is_replayed(ExtentId extent, uint64_t frame_number) const {
+  const auto cancellation = cancellations.find(extent);
+  return frame_number >=
+         (cancellation != cancellations.end() ? cancellation->second : position.first_frame);
+}
+
+uint64_t LogState::get_end_number() const {
+  uint64_t number = position.first_frame;
+  for (const auto& [extent, end_number] : cancellations) number = std::max(number, end_number);
+  return number;
+}
+
 CheckpointCursor get_cursor_after_value(const std::string& key) {
   return {.stage = CheckpointStage::values, .record_key = key + '\0'};
 }

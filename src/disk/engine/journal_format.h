@@ -13,7 +13,7 @@ enum class RecordType : uint8_t {
   put = 0,
   /// The same within a checkpoint, for the blocks that no earlier record has set.
   checkpoint = 1,
-  /// Erases `extent`, with its floor and its join.
+  /// Erases `extent`, with its floor and its join, and cancels its frames below `frame_number`.
   drop = 2,
   /// This half of the journal now holds the whole state.
   checkpoint_end = 6,
@@ -34,8 +34,10 @@ enum class RecordType : uint8_t {
   /// Replaces the records of the blocks in the `trim_ranges` of `extent`.
   trim_range = 16,
   checkpoint_trim_range = 17,
-  /// Reserved; see kWriteLogFeature. Sets `log_position`.
+  /// Sets `log_position`. The end of a checkpoint repeats it.
   log_position = 18,
+  /// Repeats the cancellation of a `drop` at the end of a checkpoint.
+  checkpoint_cancellation = 19,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that
@@ -67,10 +69,29 @@ struct JournalJoin {
   uint32_t extent_blocks = 0;
 };
 
-/// Reserved: the journal includes the frames below `sequence` of the write log `log_id`.
+/// The disk logs its writes as `stream` in the ring of the disk `host`.
+struct LogBinding {
+  Uuid host;
+  uint64_t stream = 0;
+};
+
 struct LogPosition {
-  Uuid log_id;
-  uint64_t sequence = 0;
+  std::vector<LogBinding> bindings;
+  /// The journal reflects every frame below this number.
+  uint64_t first_frame = 0;
+};
+
+/// The frames of the write log that an opening replays.
+struct LogState {
+  void set_position(LogPosition new_position);
+  void cancel_frames(ExtentId extent, uint64_t end_number);
+  bool is_replayed(ExtentId extent, uint64_t frame_number) const;
+  /// Returns a frame number from which every frame is replayed.
+  uint64_t get_end_number() const;
+
+  LogPosition position;
+  /// By dropped extent, the number below which its frames are not replayed.
+  std::map<ExtentId, uint64_t> cancellations;
 };
 
 /// These limits keep a record at about 512 bytes, which bounds the unused end of a page.
@@ -100,6 +121,7 @@ struct JournalRecord {
   std::vector<TrimRange> trim_ranges;
   std::vector<JournalJoin> joins;
   std::optional<LogPosition> log_position;
+  uint64_t frame_number = 0;
 };
 
 struct JournalPageHeader {

@@ -54,6 +54,13 @@ Result<void> RecordReplay::apply_record(const JournalRecord& record) {
       break;
     case RecordType::drop:
       state_.index.erase_extent(record.extent);
+      [[fallthrough]];
+    case RecordType::checkpoint_cancellation:
+      state_.log.cancel_frames(record.extent, record.frame_number);
+      break;
+    case RecordType::log_position:
+      is_valid = record.log_position.has_value();
+      if (is_valid) state_.log.set_position(*record.log_position);
       break;
     case RecordType::value:
     case RecordType::checkpoint_value:

@@ -11,6 +11,7 @@ struct JournalState {
   /// The chunks read so far of a value that has more.
   std::optional<ValueChunk> partial_value;
   JournalTail tail;
+  LogState log;
 };
 
 /// Applies the records of one page to a JournalState.

@@ -8,6 +8,8 @@ namespace evac::store {
 inline constexpr size_t kSlotSize = kPageSize + kBlockSize;
 /// Every journal page is stored twice.
 inline constexpr size_t kPagePairSize = 2 * kPageSize;
+/// The fewest slots of a ring of the write log.
+inline constexpr uint32_t kMinimumRingSize = 16;
 
 /// The position of everything on a disk: superblock, two journal halves, slots.
 struct Layout : Superblock {
@@ -19,6 +21,7 @@ struct Layout : Superblock {
   uint64_t get_slot_offset(uint32_t slot) const {
     return get_journal_offset(2, 0) + uint64_t{slot} * kSlotSize;
   }
+  SlotRange get_ring() const { return log_ring.value_or(SlotRange()); }
 
   uint32_t half_page_count;
   uint32_t slot_count;

@@ -24,7 +24,8 @@ Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState 
       checkpoint_builder_(
           index_, records_.list_records(),
           std::bind_front(&JournalWriter::append_record, &journal_),
-          [this](BlockKey key) { return pending_writes_.find_latest(key) != nullptr; }) {}
+          [this](BlockKey key) { return pending_writes_.find_latest(key) != nullptr; }),
+      log_state_(std::move(state.log)) {}
 
 std::optional<JournalPosition> Metadata::find_superseding_write(BlockKey key,
                                                                 Version version) const {
@@ -68,9 +69,49 @@ Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
 
 Result<SlotClaim> Metadata::claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class) {
   const bool is_new = EVAC_TRY(charge_if_new(key, space_class));
+  SlotClaim claim = claim_logged_slot(key, entry);
+  claim.is_charged = is_new;
+  return claim;
+}
+
+SlotClaim Metadata::claim_logged_slot(BlockKey key, IndexEntry entry) {
   allocator_.take_slot(entry.slot);
   ++claim_count_;
-  return SlotClaim{key, entry, is_new};
+  return {key, entry};
+}
+
+Result<bool> Metadata::reserve_logged_write(BlockKey key, bool is_zero, bool has_data,
+                                            SpaceClass space_class) {
+  bool is_charged = false;
+  if (is_zero) {
+    EVAC_TRY(check_trim_space(key.extent, {key.index, key.index + 1}, space_class));
+  } else if (!has_data) {
+    is_charged = EVAC_TRY(charge_if_new(key, space_class));
+  }
+  ++logged_write_count_;
+  return is_charged;
+}
+
+void Metadata::release_logged_write(bool is_charged) {
+  --logged_write_count_;
+  if (is_charged) space_.release_charge();
+}
+
+JournalPosition Metadata::append_log_position(const LogPosition& position) {
+  log_state_.set_position(position);
+  return journal_.append_record({.type = RecordType::log_position, .log_position = position});
+}
+
+std::optional<CheckpointCursor> Metadata::append_checkpoint_record(const CheckpointCursor& cursor) {
+  std::optional<CheckpointCursor> next = checkpoint_builder_.append_next_record(cursor);
+  if (next || log_state_.position.bindings.empty()) return next;
+  journal_.append_record({.type = RecordType::log_position, .log_position = log_state_.position});
+  for (const auto& [extent, end_number] : log_state_.cancellations) {
+    journal_.append_record({.type = RecordType::checkpoint_cancellation,
+                            .extent = extent,
+                            .frame_number = end_number});
+  }
+  return std::nullopt;
 }
 
 void Metadata::abandon_claim(const SlotClaim& claim) {
@@ -196,11 +237,13 @@ bool Metadata::has_records(ExtentId extent) const {
          pending_writes_.has_effective_write(extent);
 }
 
-void Metadata::drop_extent(ExtentId extent) {
+void Metadata::drop_extent(ExtentId extent, uint64_t frame_number) {
   allocator_.erase_home_zone(extent);
   unstored_joins_.erase(extent);
-  if (!has_records(extent) && index_.get_join(extent) == ReplicaJoin{}) return;
-  PendingDrop drop{journal_.append_record({.type = RecordType::drop, .extent = extent})};
+  if (!has_records(extent) && index_.get_join(extent) == ReplicaJoin{} && frame_number == 0) return;
+  log_state_.cancel_frames(extent, frame_number);
+  PendingDrop drop{journal_.append_record(
+      {.type = RecordType::drop, .extent = extent, .frame_number = frame_number})};
   if (const ExtentIndex* entries = index_.find_extent(extent)) {
     entries->visit_entries(0, [&](uint32_t /*index*/, IndexEntry entry) {
       if (entry.has_slot()) drop.slots.push_back(entry.slot);
@@ -241,8 +284,8 @@ void Metadata::complete_commit() {
 }
 
 Result<void> Metadata::check_index_space(uint64_t quarter_count) const {
-  const uint64_t pending_size =
-      (pending_writes_.get_count() + claim_count_) * BlockIndex::kMaximumCheckpointSizePerBlock;
+  const uint64_t pending_size = (pending_writes_.get_count() + claim_count_ + logged_write_count_) *
+                                BlockIndex::kMaximumCheckpointSizePerBlock;
   const uint64_t limit = journal_.get_index_size_limit() * quarter_count / kAllQuarters;
   if (index_.get_checkpoint_size() >= limit) {
     return make_error(ErrorCode::no_space,

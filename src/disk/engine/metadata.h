@@ -74,8 +74,25 @@ class Metadata final : private JournalWriter::Source {
   void set_join(ExtentId extent, ReplicaJoin join) { unstored_joins_[extent] = join; }
   /// Includes the records that are not durable yet.
   bool has_records(ExtentId extent) const;
-  /// Keeps the extent's quota.
-  void drop_extent(ExtentId extent);
+  /// Keeps the extent's quota. Cancels its frames below `frame_number`.
+  void drop_extent(ExtentId extent, uint64_t frame_number);
+
+  /// Includes the records that are not durable yet.
+  const LogState& get_log_state() const { return log_state_; }
+  JournalPosition append_log_position(const LogPosition& position);
+  /// True if a commit has stored a block of the present join of `extent`, and with it all that
+  /// preceded that block.
+  bool has_durable_join(ExtentId extent) const {
+    return !unstored_joins_.contains(extent) && index_.find_extent(extent) != nullptr;
+  }
+  /// Holds the space of a write until release_logged_write. Returns true if that includes a charge.
+  /// `has_data` tells whether the block has data before it, possibly only in the write log.
+  Result<bool> reserve_logged_write(BlockKey key, bool is_zero, bool has_data,
+                                    SpaceClass space_class);
+  void release_logged_write(bool is_charged);
+  /// Like claim_slot and write_zero for an acknowledged write, which no limit may refuse.
+  SlotClaim claim_logged_slot(BlockKey key, IndexEntry entry);
+  void append_logged_record(const SlotClaim& claim) { queue_put(claim); }
 
  private:
   struct PendingFloor {
@@ -92,10 +109,7 @@ class Metadata final : private JournalWriter::Source {
   uint64_t get_checkpoint_size() const override {
     return index_.get_checkpoint_size() + records_.get_checkpoint_size();
   }
-  std::optional<CheckpointCursor> append_checkpoint_record(
-      const CheckpointCursor& cursor) override {
-    return checkpoint_builder_.append_next_record(cursor);
-  }
+  std::optional<CheckpointCursor> append_checkpoint_record(const CheckpointCursor& cursor) override;
 
   /// Succeeds while the index is below `quarter_count` quarters of its limit.
   Result<void> check_index_space(uint64_t quarter_count) const;
@@ -119,6 +133,8 @@ class Metadata final : private JournalWriter::Source {
   /// The joins that no record has needed yet, so that an unwritten extent takes no index space.
   boost::unordered_flat_map<ExtentId, ReplicaJoin> unstored_joins_;
   uint32_t claim_count_ = 0;
+  uint32_t logged_write_count_ = 0;
+  LogState log_state_;
   PendingWrites pending_writes_;
   std::deque<PendingFloor> pending_floors_;
   std::deque<PendingDrop> pending_drops_;

@@ -8,13 +8,14 @@
 
 namespace evac::store {
 
-/// The magic number at the start of a metadata page: "evacSUPR", "evacJRN4", "evacJEND" or
-/// "evacSLOT".
+/// The magic number at the start of a metadata page: "evacSUPR", "evacJRN4", "evacJEND",
+/// "evacSLOT" or "evacFRAM".
 enum class PageType : uint64_t {
   superblock = 0x5250555363617665,
   journal = 0x344e524a63617665,
   end_marker = 0x444e454a63617665,
   slot_header = 0x544f4c5363617665,
+  frame_header = 0x4d41524663617665,
 };
 
 struct PagePrefix {

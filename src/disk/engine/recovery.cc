@@ -22,7 +22,19 @@ Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState&
       }
     });
   }
+  take_ring_slots(layout, allocator, shared_slots);
   co_return shared_slots;
+}
+
+void take_ring_slots(const Layout& layout, SlotAllocator& allocator,
+                     std::set<uint32_t>& shared_slots) {
+  for (uint32_t slot = layout.get_ring().first_slot; layout.get_ring().has_slot(slot); ++slot) {
+    if (allocator.is_free(slot)) {
+      allocator.take_slot(slot);
+    } else {
+      shared_slots.insert(slot);
+    }
+  }
 }
 
 Task<Result<RecoveredState>> recover_state(Device& device, const Layout& layout) {

@@ -87,6 +87,7 @@ class Salvage {
         EVAC_CO_TRY(co_await read_chunk(layout_.get_slot_offset(first), count * kSlotSize));
     bool is_complete = true;
     for (uint32_t position = 0; position < count; ++position) {
+      if (layout_.get_ring().has_slot(first + position)) continue;
       Buffer bytes = chunk.empty() ? Buffer() : chunk.slice(position * kSlotSize, kSlotSize);
       if (bytes.empty() || !is_conclusive(bytes)) {
         bytes = EVAC_CO_TRY(co_await read_slot_again(first + position));

@@ -29,6 +29,24 @@ inline Buffer build_slot_header(Uuid uuid, const SlotHeader& header) {
   return build_page(PageType::slot_header, uuid, encode_value(header));
 }
 
+/// Returns `data`, or a copy if O_DIRECT cannot write it.
+inline Buffer align_to_page(const Buffer& data) {
+  const bool is_aligned = reinterpret_cast<uintptr_t>(data.data()) % kPageSize == 0;
+  return is_aligned ? data : Buffer::copy_from(data.get_span());
+}
+
+/// Appends the header and the data of the slot of `block`.
+inline void append_slot_pages(Uuid uuid, BlockKey key, const Block& block, ReplicaJoin join,
+                              std::vector<Buffer>& pages) {
+  const uint64_t hash = block.hash != 0 ? block.hash : compute_hash(block.data.get_span());
+  pages.push_back(build_slot_header(uuid, {.key = key,
+                                           .version = block.version,
+                                           .data_checksum = block.checksum,
+                                           .data_hash = hash,
+                                           .join = join}));
+  pages.push_back(align_to_page(block.data));
+}
+
 /// Returns nothing if the header is invalid, or uses a reserved feature.
 inline std::optional<SlotHeader> parse_slot_header(Uuid uuid, const Buffer& slot) {
   const auto header = decode_page<SlotHeader>(slot, PageType::slot_header, uuid);

@@ -38,7 +38,8 @@ class SpaceAccount::Reservation final : public SpaceControl::Reservation {
 std::array<uint64_t, 3> compute_space_limits(const Layout& layout) {
   const uint64_t spare_count =
       std::clamp<uint64_t>(layout.slot_count / 128, kMinimumSpareSlots, kMaximumSpareSlots);
-  const uint64_t repair_limit = (layout.slot_count - spare_count) * kBlockSize;
+  const uint64_t repair_limit =
+      (layout.slot_count - layout.get_ring().slot_count - spare_count) * kBlockSize;
   const auto get_limit = [&](uint64_t permille) {
     return std::min(layout.size_bytes * permille / 1000 / kBlockSize * kBlockSize, repair_limit);
   };

@@ -21,7 +21,6 @@ uint64_t get_usable_size(uint64_t device_size) {
 
 /// Names the first reserved feature among `features`.
 std::string_view describe_features(uint64_t features) {
-  if ((features & kWriteLogFeature) != 0) return "write log";
   if ((features & kSpillZoneFeature) != 0) return "spill zones";
   if ((features & kLayerFeature) != 0) return "layers";
   return (features & kVolumeExtentSizeFeature) != 0 ? "extent sizes by volume" : "unknown";
@@ -35,9 +34,8 @@ Result<Superblock> parse_superblock(const Buffer& page) {
                       version, kFormatVersion);
   }
   Superblock superblock = EVAC_TRY(decode_value<Superblock>(payload));
-  const uint64_t features = superblock.required_features |
-                            (superblock.log_ring ? kWriteLogFeature : 0) |
-                            (superblock.spill_zones.empty() ? 0 : kSpillZoneFeature);
+  const uint64_t features =
+      superblock.required_features | (superblock.spill_zones.empty() ? 0 : kSpillZoneFeature);
   if (const uint64_t unknown = features & ~kKnownFeatures; unknown != 0) {
     return make_error(
         ErrorCode::invalid_argument,

@@ -20,7 +20,7 @@ inline constexpr uint64_t kEncryptionFeature = 1U << 0U;
 inline constexpr uint64_t kErasureFeature = 1U << 1U;
 /// The disk is new, and gets its journal when its store is first opened.
 inline constexpr uint64_t kNewDiskFeature = 1U << 2U;
-/// Reserved for Superblock::log_ring and RecordType::log_position.
+/// The disk has a Superblock::log_ring.
 inline constexpr uint64_t kWriteLogFeature = 1U << 3U;
 /// Reserved for Superblock::spill_zones.
 inline constexpr uint64_t kSpillZoneFeature = 1U << 4U;
@@ -28,8 +28,11 @@ inline constexpr uint64_t kSpillZoneFeature = 1U << 4U;
 inline constexpr uint64_t kLayerFeature = 1U << 5U;
 /// Reserved for slot headers and join records with their own `extent_blocks`.
 inline constexpr uint64_t kVolumeExtentSizeFeature = 1U << 6U;
+/// A flash device, which holds a ring of the write log and no extent.
+inline constexpr uint64_t kLogDeviceFeature = 1U << 7U;
 /// The features that this program serves.
-inline constexpr uint64_t kKnownFeatures = kEncryptionFeature | kErasureFeature | kNewDiskFeature;
+inline constexpr uint64_t kKnownFeatures =
+    kEncryptionFeature | kErasureFeature | kNewDiskFeature | kWriteLogFeature | kLogDeviceFeature;
 
 /// The disk's key, wrapped by the cluster key `key_id`.
 struct KeySlot {
@@ -39,6 +42,8 @@ struct KeySlot {
 
 /// Consecutive slots that are set aside.
 struct SlotRange {
+  bool has_slot(uint32_t slot) const { return slot - first_slot < slot_count; }
+
   uint32_t first_slot = 0;
   uint32_t slot_count = 0;
 };
@@ -49,6 +54,7 @@ struct Superblock {
 
   bool is_encrypted() const { return (required_features & kEncryptionFeature) != 0; }
   bool is_being_erased() const { return (required_features & kErasureFeature) != 0; }
+  bool is_log_device() const { return (required_features & kLogDeviceFeature) != 0; }
   /// The journal and the slots lie in [kSuperblockAreaSize, get_data_end()).
   uint64_t get_data_end() const { return size_bytes - (has_end_copy ? kPageSize : 0); }
   std::vector<uint64_t> list_copy_offsets() const;
@@ -81,8 +87,8 @@ struct Superblock {
   Revision migration_revision = Revision::none;
   /// The end of the old journal, unless that was damaged.
   std::optional<CommitPosition> migrated_position;
-  /// Reserved; see kWriteLogFeature and kSpillZoneFeature.
   std::optional<SlotRange> log_ring;
+  /// Reserved; see kSpillZoneFeature.
   std::vector<SlotRange> spill_zones;
   UnknownFields unknown_fields;
 };

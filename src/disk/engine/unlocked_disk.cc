@@ -32,6 +32,14 @@ Task<Result<UnlockedDisk>> unlock_disk(std::unique_ptr<Device> device, StoreOpti
   if (!superblock) co_return make_error(ErrorCode::not_found, "the device is blank");
   EVAC_CO_TRY(check_superblock(*superblock, options));
   Layout layout(*superblock);
+  if (const std::optional<SlotRange> ring = layout.log_ring;
+      ring && (ring->slot_count < kMinimumRingSize ||
+               uint64_t{ring->first_slot} + ring->slot_count > layout.slot_count)) {
+    co_return make_error(
+        ErrorCode::corrupt,
+        "the ring of first_slot={} and slot_count={} is invalid for disk_slot_count={}",
+        ring->first_slot, ring->slot_count, layout.slot_count);
+  }
   layout.valid_copy_offset = copy_offset;
   if (layout.is_encrypted()) {
     device = create_encrypted_device(std::move(device), options.disk_key, kSuperblockAreaSize,

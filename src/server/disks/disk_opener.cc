@@ -114,6 +114,7 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
                 paths.error().message);
   }
   StoreOptions options{disk.superblock->cluster_id, shard_.view.get_cluster().extent_blocks};
+  options.write_log = context_.write_log;
   if (disk.superblock->is_encrypted())
     options.disk_key = EVAC_CO_TRY(co_await keys_.unlock_disk(*disk.superblock));
   auto store = EVAC_CO_TRY(co_await context_.open_store(path, std::move(disk.device), options));

@@ -7,6 +7,10 @@ namespace {
 
 /// A Signal cannot wake another thread.
 constexpr Duration kPollInterval = 10ms;
+/// A drive can appear late after a power cut, because its enclosure staggers the spin-up.
+constexpr Duration kMissingRingTimeout = 30s;
+/// Covers the replay of a large disk's journal.
+constexpr Duration kOpeningRingTimeout = 5min;
 
 }  // namespace
 
@@ -45,6 +49,14 @@ bool DiskSurvey::has_found_disk(Uuid disk) const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(contents_,
                              [&](const auto& element) { return element.second == disk; });
+}
+
+Duration DiskSurvey::get_ring_timeout(Uuid host) const {
+  const std::scoped_lock lock(mutex_);
+  const bool is_opening = std::ranges::any_of(contents_, [&](const auto& element) {
+    return element.second == host && !closed_paths_.contains(element.first);
+  });
+  return is_opening ? kOpeningRingTimeout : kMissingRingTimeout;
 }
 
 bool DiskSurvey::may_hold_disk(Uuid disk, const std::string& excluded_path) const {

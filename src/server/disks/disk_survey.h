@@ -30,6 +30,8 @@ class DiskSurvey {
   Task<void> wait_for_all_paths() const;
 
   bool has_found_disk(Uuid disk) const;
+  /// Returns how long an opening disk waits for the ring of `host`, before that counts as lost.
+  Duration get_ring_timeout(Uuid host) const;
   /// False if every path has been read, and none but `excluded_path` holds `disk`.
   bool may_hold_disk(Uuid disk, const std::string& excluded_path) const;
   /// Returns the path at which the server uses `disk`, which is `path` if it is the first to ask.

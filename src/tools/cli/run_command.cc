@@ -14,6 +14,7 @@
 #include "config/text_file.h"
 #include "controller/services/connection_threads.h"
 #include "controller/web/web_server.h"
+#include "disk/engine/log/write_log.h"
 #include "etcd/client/etcd_store.h"
 #include "etcd/client/threaded_map_store.h"
 #include "net/rpc/rpc_server_group.h"
@@ -85,6 +86,9 @@ Error run_role(const TransportSecurity& security, const std::string& name, Stora
   const DeviceInspector inspector(config.simulation_model.has_value());
   context.inspector = &inspector;
   if (security.tls) context.certificates = security.tls->get_registry().get();
+  WriteLog write_log(
+      {.get_ring_timeout = std::bind_front(&DiskSurvey::get_ring_timeout, &context.survey)});
+  context.write_log = &write_log;
   RpcServerGroup server_group(config.first_shard.shard_count);
   context.server_group = &server_group;
   std::vector<std::jthread> threads;

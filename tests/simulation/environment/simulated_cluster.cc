@@ -85,6 +85,17 @@ Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) 
     return RuntimeFile{layout_.keeps_runtime_files ? file : "",
                        [&file](std::string_view content) { file = content; }};
   };
+  std::optional<WriteLog> write_log;
+  if (std::optional<WriteLogOptions> log_options = layout_.write_log) {
+    // A hang of a host can outlast any timeout, and is no loss of data.
+    log_options->get_ring_timeout = [&](Uuid host) {
+      const DiskSurvey& survey = context.survey;
+      return survey.has_found_disk(host) || !survey.may_hold_disk(host, "")
+                 ? survey.get_ring_timeout(host) / 10
+                 : 1h;
+    };
+    context.write_log = &write_log.emplace(*log_options);
+  }
   TaskScope shards;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
     options.listen_address = get_shard_address(options.server, options.shard_index);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "disk/device/simulated_device.h"
+#include "disk/engine/log/write_log.h"
 #include "map/records.h"
 #include "map/volume_id.h"
 #include "protocol/resolution_timing.h"
@@ -38,6 +39,8 @@ struct ClusterLayout {
   bool keeps_runtime_files = false;
   /// Sequential by default, so that a script knows the ids of its volumes.
   VolumeIdSource volume_id_source = get_sequential_volume_id;
+  /// Without it, all writes are direct.
+  std::optional<WriteLogOptions> write_log;
 };
 
 /// A disk path of a server, and the state of its disk that outlives processes.

@@ -17,7 +17,7 @@ Task<void> DiskFaults::kill_two_disks() { return kill_targets(draw_targets(2)); 
 Task<void> DiskFaults::empty_disk() {
   for (const Target& target : draw_targets(1)) {
     log_message(LogLevel::debug, "fault: emptying {}", target.record.id);
-    testbed_.monitor.record_data_loss(target.record.uuid);
+    record_data_loss(target);
     co_await restart_server(target, [&] { testbed_.cluster.replace_disk(*target.slot); });
     co_await wait_until_recorded(target, true);
     co_await wait_until_healthy();
@@ -37,7 +37,7 @@ Task<void> DiskFaults::roll_back_disk() {
     }
     log_message(LogLevel::debug, "fault: rolling back {}", target.record.id);
     target.record = testbed_.map.get_disks().at(target.record.id);
-    testbed_.monitor.record_data_loss(target.record.uuid);
+    record_data_loss(target);
     // A disk without its journal returns with old blocks too: those that it salvages.
     if (simulator_.get_random().draw_bool(0.25)) {
       log_message(LogLevel::debug, "fault: erasing the journal of {}", target.record.id);
@@ -55,6 +55,7 @@ Task<void> DiskFaults::swap_disks() {
   if (targets.size() < 2) co_return;
   log_message(LogLevel::debug, "fault: swapping {} and {}", targets[0].record.id,
               targets[1].record.id);
+  for (const Target& target : targets) exempt_log_users(target);
   TaskScope restarts;
   restarts.spawn(restart_server(targets[0], [] {}));
   restarts.spawn(restart_server(targets[1], [&] {
@@ -114,6 +115,21 @@ Task<void> DiskFaults::corrupt_disk() {
   }
 }
 
+void DiskFaults::record_data_loss(const Target& target) {
+  testbed_.monitor.record_data_loss(target.record.uuid);
+  exempt_log_users(target);
+}
+
+void DiskFaults::exempt_log_users(const Target& target) {
+  if (!testbed_.plan.layout.write_log) return;
+  for (const DiskSlot& slot : testbed_.cluster.get_slots()) {
+    const DiskRecord* record = testbed_.find_record(slot);
+    if (record != nullptr && slot.server_index == target.slot->server_index) {
+      testbed_.monitor.exempt_disk(record->uuid);
+    }
+  }
+}
+
 std::vector<DiskFaults::Target> DiskFaults::draw_targets(size_t count) {
   std::vector<Target> targets;
   for (DiskSlot& slot : testbed_.cluster.get_slots()) {
@@ -128,7 +144,7 @@ std::vector<DiskFaults::Target> DiskFaults::draw_targets(size_t count) {
 Task<void> DiskFaults::kill_targets(std::vector<Target> targets) {
   for (const Target& target : targets) {
     log_message(LogLevel::debug, "fault: killing {}", target.record.id);
-    testbed_.monitor.record_data_loss(target.record.uuid);
+    record_data_loss(target);
     testbed_.cluster.inject_faults(*target.slot, {.fail = true});
   }
   for (const Target& target : targets) {
@@ -156,6 +172,7 @@ Task<void> DiskFaults::hold_injection(const Target& target, FaultInjection injec
               target.record.id, injection.read_error_rate.value_or(0),
               injection.write_error_rate.value_or(0), injection.corruption_rate.value_or(0));
   testbed_.monitor.exempt_disk(target.record.uuid);
+  exempt_log_users(target);
   testbed_.cluster.inject_faults(*target.slot, injection);
   const ScopeExit heal([&] {
     testbed_.cluster.inject_faults(

@@ -33,6 +33,9 @@ class DiskFaults {
     DiskRecord record;
   };
 
+  void record_data_loss(const Target& target);
+  /// The target can host a ring, whose loss rolls back the other disks of its server.
+  void exempt_log_users(const Target& target);
   /// Chooses up to `count` different, registered disks that are alive.
   std::vector<Target> draw_targets(size_t count);
   Task<void> kill_targets(std::vector<Target> targets);

@@ -68,6 +68,10 @@ class ObservedStore final : public BlockStore {
   void set_commit_observer(store::CommitObserver observer) override {
     inner_->set_commit_observer(std::move(observer));
   }
+  LogStatistics get_log_statistics() const override { return inner_->get_log_statistics(); }
+  void set_log_host_eligible(bool is_eligible) override {
+    inner_->set_log_host_eligible(is_eligible);
+  }
   Revision get_map_revision() const override { return inner_->get_map_revision(); }
   void raise_map_revision(Revision revision) override { inner_->raise_map_revision(revision); }
 

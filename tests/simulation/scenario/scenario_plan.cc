@@ -37,6 +37,21 @@ ClusterLayout draw_layout(Simulator& simulator) {
   return layout;
 }
 
+void add_write_log(Simulator& simulator, ClusterLayout& layout) {
+  layout.disk_model = DiskModel::hdd;
+  layout.disks_per_server = draw_option(simulator, {2, 2, 3});
+  layout.shards_per_server = draw_option<size_t>(simulator, {1, layout.disks_per_server});
+  layout.write_log = {.uses_hard_disks = true,
+                      .ring_slot_divisor = draw_option(simulator, {4U, 6U}),
+                      .host_replacement_interval = draw_option<Duration>(simulator, {2s, 15s}),
+                      .binding_lead_time = 1s,
+                      .idle_timeout = draw_option<Duration>(simulator, {3s, 1min, 1min}),
+                      .destaging_interval = draw_option<Duration>(simulator, {200ms, 2s, 2s}),
+                      .maximum_frame_count = draw_option<size_t>(simulator, {8, 1024}),
+                      .stall_penalty = 2s,
+                      .replay_timeout = 1h};
+}
+
 NetworkConditions draw_network_conditions(Simulator& simulator) {
   return {.minimum_latency = 50us,
           .maximum_latency = simulator.draw_duration(200us, 20ms),
@@ -60,9 +75,10 @@ std::vector<FaultKind> draw_fault_kinds(Simulator& simulator) {
 
 }  // namespace
 
-ScenarioPlan draw_scenario_plan(Simulator& simulator, bool has_long_outages) {
+ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
   ScenarioPlan plan{.layout = draw_layout(simulator),
                     .network = draw_network_conditions(simulator)};
+  if (seed % kFirstLongOutageSeed >= kFirstWriteLogSeed) add_write_log(simulator, plan.layout);
   plan.map = {.fault_probability = draw_option(simulator, {0.0, 0.01, 0.05}),
               .watch_lag_probability = draw_option(simulator, {0.0, 0.05, 0.3})};
   plan.client_count = draw_option(simulator, {2, 3, 4});
@@ -96,7 +112,7 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator, bool has_long_outages) {
   plan.stripe_width = draw_option(simulator, {1, 1, 2, 3});
   plan.stripe_unit_blocks =
       std::min(draw_option(simulator, {1U, 2U, 4U}), plan.layout.extent_blocks);
-  if (has_long_outages) {
+  if (seed >= kFirstLongOutageSeed) {
     plan.fault_phase = simulator.draw_duration(30s, 150s);
     plan.burst_period = plan.fault_phase / kBurstCount;
     plan.operator_interval *= 8;

@@ -71,8 +71,11 @@ struct ScenarioPlan {
 
 /// From this seed on, a fault can outlast the I/O timeout and the expiry of an absent owner.
 inline constexpr uint64_t kFirstLongOutageSeed = 1'000'000'000;
+/// From this seed on, and as far above kFirstLongOutageSeed, the servers have hard disks with a
+/// write log.
+inline constexpr uint64_t kFirstWriteLogSeed = 500'000'000;
 
-ScenarioPlan draw_scenario_plan(Simulator& simulator, bool has_long_outages);
+ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed);
 
 /// Sleeps for up to a few network round trips.
 WaitAwaiter sleep_for_jitter(Simulator& simulator, const ScenarioPlan& plan);

@@ -45,7 +45,7 @@ void log_change(const MapState& before, const KeyValue& change, Revision revisio
 
 Testbed::Testbed(uint64_t seed)
     : simulator(seed),
-      plan(draw_scenario_plan(simulator, seed >= kFirstLongOutageSeed)),
+      plan(draw_scenario_plan(simulator, seed)),
       fabric(simulator),
       database(simulator, fabric),
       monitor(simulator, map),

@@ -293,8 +293,7 @@ TEST_F(JournalTest, SkipsOptionalRecordsAndFieldsAndRefusesUnknownRequiredRecord
   const std::vector<store::JournalRecord> refused_records{
       {.type = store::RecordType{99}},
       {.type = store::RecordType::put, .layer = 1},
-      {.type = store::RecordType::join, .joins = {{.extent_blocks = 128}}},
-      {.type = store::RecordType::log_position, .log_position = store::LogPosition{}}};
+      {.type = store::RecordType::join, .joins = {{.extent_blocks = 128}}}};
   for (const store::JournalRecord& record : refused_records) {
     write_record(record);
     const Result<void> opened = reopen();

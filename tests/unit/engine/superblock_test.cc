@@ -96,13 +96,11 @@ TEST_F(SuperblockTest, PreservesUnknownFieldsAndRefusesUnknownFeatures) {
 
 TEST_F(SuperblockTest, RefusesReservedFeaturesAndFieldsWithoutAWrite) {
   ASSERT_TRUE(reopen());
-  std::vector<store::Superblock> superblocks(6, store->get_superblock());
-  superblocks[0].required_features = store::kWriteLogFeature;
+  std::vector<store::Superblock> superblocks(4, store->get_superblock());
+  superblocks[0].spill_zones = {{0, 16}};
   superblocks[1].required_features = store::kSpillZoneFeature;
   superblocks[2].required_features = store::kLayerFeature;
   superblocks[3].required_features = store::kVolumeExtentSizeFeature;
-  superblocks[4].log_ring = {{0, 16}};
-  superblocks[5].spill_zones = {{0, 16}};
   write_request_count = 0;
   for (const store::Superblock& superblock : superblocks) {
     install_superblock(superblock);

@@ -1,0 +1,127 @@
+#include "disk/engine/log/destager.h"
+
+#include "disk/engine/slot.h"
+#include "disk/engine/startup_io.h"
+
+namespace evac::store {
+namespace {
+
+/// Consecutive write errors after which other slots are tried.
+constexpr uint32_t kDestagingRelocationErrorCount = 3;
+constexpr Duration kDestagingSlotWaitInterval = 5ms;
+
+}  // namespace
+
+Task<Result<void>> Destager::destage_frames(std::deque<Frame>& frames) {
+  std::vector<Frame*> logged_frames;
+  std::map<BlockKey, Frame*> latest_frames;
+  const auto get_rank = [](const Frame& frame) {
+    return std::pair(frame.block.version, !frame.is_damaged);
+  };
+  for (Frame& frame : frames) {
+    if (frame.state != FrameState::logged) continue;
+    logged_frames.push_back(&frame);
+    Frame*& latest = latest_frames[frame.get_key()];
+    if (latest == nullptr || get_rank(*latest) <= get_rank(frame)) latest = &frame;
+  }
+  std::vector<Frame*> data_frames;
+  std::vector<BlockKey> keys;
+  for (const auto& [key, frame] : latest_frames) {
+    if (!needs_record(*frame)) continue;
+    if (frame->block.data.empty()) {
+      metadata_.append_logged_record(
+          {key, {frame->block.version, frame->is_damaged ? kLostSlot : kZeroSlot}});
+    } else {
+      data_frames.push_back(frame);
+      keys.push_back(key);
+    }
+  }
+  const Placement placement = spill_policy_.select_placement(keys);
+  for (std::span<Frame* const> remaining(data_frames); !remaining.empty();) {
+    EVAC_CO_TRY(co_await store_frames(remaining, placement));
+    if (remaining.empty()) break;
+    // The commit frees the slots that these frames have replaced.
+    JournalWriter& journal = metadata_.get_journal();
+    EVAC_CO_TRY(co_await journal.commit(journal.get_appended_position()));
+    flusher_.expedite_flush();
+    co_await sleep_for(kDestagingSlotWaitInterval);
+  }
+  for (Frame* frame : logged_frames) frame->state = FrameState::resolved;
+  co_return {};
+}
+
+bool Destager::needs_record(const Frame& frame) const {
+  // A corrupt slot of the same version can become readable again, so it stays.
+  return !frame.is_dropped &&
+         !metadata_.find_superseding_write(frame.get_key(), frame.block.version) &&
+         !(frame.is_damaged &&
+           metadata_.get_index().get_entry(frame.get_key()).version == frame.block.version);
+}
+
+Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Placement placement) {
+  const uint64_t cache_epoch = scheduler_.get_cache_epoch();
+  std::vector<ClaimedFrame> written;
+  Result<void> result;
+  std::optional<IoStream> stream;
+  bool has_client_priority = false;
+  for (uint32_t error_count = 0; result && !frames.empty();) {
+    if (!stream || (!has_client_priority && is_urgent_())) {
+      has_client_priority = is_urgent_();
+      stream.emplace(scheduler_, has_client_priority ? IoPriority::client : IoPriority::repair,
+                     IoKind::write);
+    }
+    co_await stream->acquire();
+    const std::span<Frame* const> unclaimed = frames;
+    std::vector<ClaimedFrame> run;
+    std::vector<Buffer> pages;
+    result = claim_run(frames,
+                       error_count < kDestagingRelocationErrorCount ? placement : Placement::random,
+                       stream->get_chunk_slots(), run, pages);
+    if (run.empty()) continue;
+    result = co_await stream->write_volatile(layout_.get_slot_offset(run[0].claim.entry.slot),
+                                             std::move(pages));
+    error_count = result ? 0 : error_count + 1;
+    if (result) {
+      written.insert(written.end(), run.begin(), run.end());
+      continue;
+    }
+    for (const ClaimedFrame& claimed : run) metadata_.abandon_claim(claimed.claim);
+    frames = unclaimed;
+    if (error_count < kMaximumAttempts && !metadata_.get_journal().has_failed()) result = {};
+  }
+  stream.reset();
+  if (!written.empty()) co_await flusher_.wait_for_flush(true);
+  const bool is_durable = scheduler_.get_cache_epoch() == cache_epoch;
+  for (auto& [frame, claim] : written) {
+    if (is_durable && needs_record(*frame)) {
+      claim.is_charged = std::exchange(frame->is_charged, false);
+      metadata_.complete_claim(claim);
+    } else {
+      metadata_.abandon_claim(claim);
+    }
+  }
+  if (!is_durable) {
+    co_return make_error(ErrorCode::io_error,
+                         "a flush failed or the drive timed out while destaging: disk_uuid={}",
+                         layout_.uuid);
+  }
+  co_return !result && result.error().code == ErrorCode::retry ? Result<void>() : result;
+}
+
+Result<void> Destager::claim_run(std::span<Frame* const>& frames, Placement placement,
+                                 size_t slot_limit, std::vector<ClaimedFrame>& run,
+                                 std::vector<Buffer>& pages) {
+  for (; !frames.empty() && run.size() < slot_limit; frames = frames.subspan(1)) {
+    Frame& frame = *frames.front();
+    if (!needs_record(frame)) continue;
+    const BlockKey key = frame.get_key();
+    const Result<uint32_t> slot = metadata_.find_slot(key, placement);
+    if (!run.empty() && slot != run.back().claim.entry.slot + 1) break;
+    run.push_back(
+        {&frame, metadata_.claim_logged_slot(key, {frame.block.version, EVAC_TRY(slot)})});
+    append_slot_pages(layout_.uuid, key, frame.block, metadata_.get_join(key.extent), pages);
+  }
+  return {};
+}
+
+}  // namespace evac::store

@@ -1,0 +1,416 @@
+#include "disk/engine/log/disk_log.h"
+
+#include <ranges>
+
+#include "base/checksum.h"
+#include "disk/engine/log/log_replay.h"
+#include "disk/engine/log/log_ring.h"
+#include "disk/engine/slot.h"
+#include "runtime/shielded_task.h"
+
+namespace evac::store {
+namespace {
+
+/// A longer run would occupy the ring for longer than the seeks that it saves.
+constexpr size_t kMaximumLoggedBlocks = 7;
+constexpr Duration kLogPollInterval = 50ms;
+
+std::unexpected<Error> make_drop_error(ExtentId extent) {
+  return make_error(ErrorCode::retry, "extent={} was dropped during the write", extent);
+}
+
+}  // namespace
+
+DiskLog::DiskLog(const Layout& layout, IoScheduler& scheduler, Metadata& metadata,
+                 BlockReader& reader, BlockWriter& writer, WriteLog* log)
+    : layout_(layout),
+      metadata_(metadata),
+      reader_(reader),
+      writer_(writer),
+      log_(log),
+      options_(log != nullptr ? log->get_options() : WriteLogOptions()),
+      is_enabled_(log != nullptr && scheduler.is_rotational()),
+      writes_(metadata.get_index(), metadata.get_log_state().get_end_number()),
+      bindings_(layout, metadata, log),
+      destager_(layout, scheduler, metadata, reader, writer.get_flusher(),
+                [this] { return is_destaging_urgent(); }) {}
+
+Task<Result<void>> DiskLog::replay_frames() {
+  if (!metadata_.get_log_state().position.bindings.empty()) {
+    ReplayedFrames replayed = co_await fetch_logged_frames(metadata_.get_log_state(), log_);
+    opening_positions_ = std::move(replayed.positions);
+    statistics_.has_lost_log = replayed.has_lost_ring;
+    if (replayed.has_lost_ring) {
+      EVAC_CO_TRY(metadata_.get_records().put_record(std::string(kSalvagedKey), ""));
+    }
+    std::deque<Frame> frames;
+    for (LoggedBlock& logged : replayed.blocks) {
+      frames.emplace_back(std::move(logged), FrameState::logged);
+    }
+    Result<void> result = co_await destager_.destage_frames(frames);
+    if (result) {
+      result = co_await metadata_.get_journal().commit(
+          bindings_.append_position(writes_.get_end_number()));
+    }
+    if (!result) {
+      co_return make_error(
+          metadata_.get_journal().has_failed() ? ErrorCode::io_error : ErrorCode::unavailable,
+          "cannot replay the write log: {}", result.error().message);
+    }
+    bindings_.publish_streams();
+  }
+  if (is_enabled_) {
+    tasks_.spawn(run_bindings());
+    tasks_.spawn(run_destaging());
+  }
+  co_return {};
+}
+
+LogStatistics DiskLog::get_statistics() const {
+  LogStatistics statistics = statistics_;
+  statistics.dirty_block_count = writes_.count_visible_frames();
+  statistics.binding_count = static_cast<uint32_t>(bindings_.get_count());
+  return statistics;
+}
+
+void DiskLog::set_commit_observer(CommitObserver observer) {
+  commit_observer_ = std::move(observer);
+  metadata_.get_journal().set_commit_observer([this](const CommitPosition& position) {
+    commit_position_ = position;
+    notify_observer();
+  });
+}
+
+void DiskLog::notify_observer() {
+  if (!commit_observer_) return;
+  commit_position_.streams = bindings_.list_acknowledged_positions();
+  commit_observer_(commit_position_);
+}
+
+Task<Result<Block>> DiskLog::read_block(BlockKey key, IoPriority priority,
+                                        std::function<void()> on_start) {
+  if (priority == IoPriority::scrub) {
+    EVAC_CO_TRY(co_await wait_for_frames(key.extent, std::vector{key.index}));
+  } else if (const Frame* frame = writes_.find_visible_frame(key);
+             frame != nullptr && !metadata_.get_journal().has_failed()) {
+    Block block = frame->block;
+    if (on_start) on_start();
+    co_return block;
+  }
+  Result<Block> block = co_await reader_.read_block(key, priority, std::move(on_start));
+  const Frame* const newer = writes_.find_visible_frame(key);
+  if (newer == nullptr || metadata_.get_journal().has_failed()) co_return block;
+  co_return newer->block;
+}
+
+Task<std::vector<Block>> DiskLog::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
+                                              IoPriority priority, std::function<void()> on_start) {
+  if (priority == IoPriority::scrub && !co_await wait_for_frames(extent, indices)) co_return {};
+  std::map<uint32_t, Block> logged_blocks;
+  const auto add_logged_blocks = [&] {
+    if (metadata_.get_journal().has_failed()) return;
+    for (const Frame* frame : writes_.list_visible_frames(extent)) {
+      logged_blocks[frame->block.index] = frame->block;
+    }
+  };
+  add_logged_blocks();
+  std::vector<uint32_t> stored_indices = indices;
+  std::erase_if(stored_indices, [&](uint32_t index) { return logged_blocks.contains(index); });
+  if (stored_indices.empty() && !indices.empty() && on_start) std::exchange(on_start, {})();
+  std::vector<Block> stored = co_await reader_.read_blocks(extent, std::move(stored_indices),
+                                                           priority, std::move(on_start));
+  add_logged_blocks();
+  if (logged_blocks.empty()) co_return stored;
+  std::vector<Block> blocks;
+  auto next = stored.begin();
+  for (const uint32_t index : indices) {
+    const Block* block = next != stored.end() && next->index == index ? &*next++ : nullptr;
+    if (const auto logged = logged_blocks.find(index); logged != logged_blocks.end()) {
+      if (block == nullptr || block->version < logged->second.version) block = &logged->second;
+    }
+    if (block != nullptr) blocks.push_back(*block);
+  }
+  co_return blocks;
+}
+
+Task<Result<void>> DiskLog::write_blocks(ExtentId extent, std::vector<Block> blocks,
+                                         IoPriority priority, SpaceClass space_class,
+                                         std::function<void()> on_written) {
+  if (!is_enabled_ || priority != IoPriority::client) {
+    return writer_.write_blocks(extent, std::move(blocks), priority, space_class,
+                                std::move(on_written));
+  }
+  return write_client_blocks(extent, std::move(blocks), space_class);
+}
+
+Task<Result<void>> DiskLog::write_client_blocks(ExtentId extent, std::vector<Block> blocks,
+                                                SpaceClass space_class) {
+  if (std::exchange(writing_end_time_, get_now() + options_.idle_timeout) <= get_now()) {
+    writing_started_.notify_all();
+  }
+  const uint64_t first_number = writes_.get_end_number();
+  if (!add_frames(extent, blocks, space_class)) {
+    co_return co_await write_directly(extent, std::move(blocks), space_class);
+  }
+  co_return co_await run_shielded(tasks_,
+                                  log_frames(first_number, writes_.get_end_number(), space_class));
+}
+
+bool DiskLog::is_overdue() const {
+  const std::deque<Frame>& frames = writes_.get_frames();
+  return is_failing_ || metadata_.get_journal().has_failed() ||
+         (!frames.empty() && get_now() - frames.front().arrival_time > options_.maximum_frame_age);
+}
+
+bool DiskLog::can_log_block(BlockKey key, const Block& block) const {
+  const auto has_same_version = [&](const Frame& frame) {
+    return frame.block.version == block.version && frame.get_key() == key;
+  };
+  return key.index < layout_.extent_blocks &&
+         (block.data.empty() || block.data.size() == kBlockSize) &&
+         block.version > metadata_.get_index().get_entry(key).version &&
+         !metadata_.find_superseding_write(key, block.version) &&
+         !writer_.has_request_from(key, block.version) &&
+         std::ranges::none_of(writes_.get_frames(), has_same_version) &&
+         std::ranges::none_of(barriers_,
+                              [&](const Barrier& barrier) { return barrier.scope.has_block(key); });
+}
+
+bool DiskLog::add_frames(ExtentId extent, std::span<const Block> blocks, SpaceClass space_class) {
+  if (blocks.empty() || blocks.size() > kMaximumLoggedBlocks || is_overdue() ||
+      !metadata_.has_durable_join(extent) || bindings_.select_binding() == nullptr) {
+    return false;
+  }
+  std::vector<bool> charges;
+  for (const Block& block : blocks) {
+    const BlockKey key{extent, block.index};
+    if (!can_log_block(key, block)) break;
+    const Result<bool> is_charged = metadata_.reserve_logged_write(
+        key, block.data.empty(), writes_.get_block_info(key).state != BlockState::zero,
+        space_class);
+    if (!is_charged) break;
+    charges.push_back(*is_charged);
+  }
+  if (charges.size() < blocks.size()) {
+    for (const bool is_charged : charges) metadata_.release_logged_write(is_charged);
+    return false;
+  }
+  for (size_t position = 0; position < blocks.size(); ++position) {
+    Frame& frame = writes_.add_frame({.extent = extent, .block = blocks[position]});
+    frame.is_charged = charges[position];
+    Block& block = frame.block;
+    if (block.data.empty()) continue;
+    if (block.hash == 0) block.hash = compute_hash(block.data.get_span());
+    block.data = align_to_page(block.data);
+  }
+  if (writes_.get_frames().size() == blocks.size()) frames_changed_.notify_all();
+  return true;
+}
+
+Task<Result<void>> DiskLog::log_frames(uint64_t first_number, uint64_t end_number,
+                                       SpaceClass space_class) {
+  // The frames of one write are dropped together, and released only after that or its end.
+  const auto is_dropped = [&] {
+    const Frame* const frame = writes_.find_frame(first_number);
+    return frame == nullptr || frame->is_dropped;
+  };
+  const ExtentId extent = is_dropped() ? ExtentId() : writes_.find_frame(first_number)->extent;
+  while (!is_dropped() && !is_overdue() &&
+         first_number - writes_.get_first_number() >= options_.maximum_frame_count) {
+    co_await round_ended_.wait_for(kLogPollInterval);
+  }
+  const bool is_marked =
+      !is_dropped() && !is_overdue() && co_await append_frames(first_number, end_number);
+  if (is_dropped()) co_return make_drop_error(extent);
+  std::vector<Block> blocks;
+  for (uint64_t number = first_number; number < end_number; ++number) {
+    Frame& frame = *writes_.find_frame(number);
+    if (is_marked) {
+      writes_.acknowledge_frame(frame);
+      continue;
+    }
+    // The direct write needs the space, and a replay does not check it.
+    if (std::exchange(frame.is_charged, false)) metadata_.get_space().release_charge();
+    blocks.push_back(frame.block);
+  }
+  ++(is_marked ? statistics_.logged_write_count : statistics_.direct_write_count);
+  if (is_destaging_due()) frames_changed_.notify_all();
+  if (is_marked) co_return {};
+  const Result<void> result =
+      co_await writer_.write_blocks(extent, std::move(blocks), IoPriority::client, space_class);
+  for (uint64_t number = first_number; number < end_number && !is_dropped(); ++number) {
+    writes_.find_frame(number)->state = FrameState::resolved;
+  }
+  if (!result) awaited_number_ = std::max(awaited_number_, end_number);
+  co_return result;
+}
+
+Task<bool> DiskLog::append_frames(uint64_t first_number, uint64_t end_number) {
+  LogBindings::Binding* binding = bindings_.select_binding();
+  // After a stall, the other host takes the frames. A replay can find both copies.
+  for (; binding != nullptr; binding = bindings_.select_binding()) {
+    const Frame* const first = writes_.find_frame(first_number);
+    if (first == nullptr || first->is_dropped) break;
+    std::vector<LoggedBlock> blocks;
+    for (uint64_t number = first_number; number < end_number; ++number) {
+      blocks.push_back(*writes_.find_frame(number));
+    }
+    const uint64_t stream = binding->stream;
+    binding->sent_end = std::max(binding->sent_end, end_number);
+    const Result<void> result = co_await binding->ring->call_method<void>(
+        &LogRing::append_blocks, stream, std::move(blocks));
+    binding = bindings_.find_binding(stream);
+    if (binding == nullptr) break;
+    if (result) {
+      binding->acknowledged_end = std::max(binding->acknowledged_end, end_number);
+      notify_observer();
+      co_return true;
+    }
+    if (binding->state == LogBindings::State::bound) binding->state = LogBindings::State::leaving;
+  }
+  co_return false;
+}
+
+Task<Result<void>> DiskLog::write_directly(ExtentId extent, std::vector<Block> blocks,
+                                           SpaceClass space_class) {
+  ++statistics_.direct_write_count;
+  const auto write_blocks = [&] {
+    return writer_.write_blocks(extent, blocks, IoPriority::client, space_class);
+  };
+  if (writes_.get_frames().empty() || blocks.empty()) co_return co_await write_blocks();
+  Scope scope{extent, blocks.size() == 1 ? std::optional(blocks[0].index) : std::nullopt,
+              std::ranges::min(blocks, {}, &Block::version).version};
+  // The writer compares the contents of an equal version with the stored block.
+  const bool is_repeated = std::ranges::any_of(writes_.get_frames(), [&](const Frame& frame) {
+    return frame.extent == extent && std::ranges::any_of(blocks, [&](const Block& block) {
+             return block.index == frame.block.index && block.version == frame.block.version;
+           });
+  });
+  const Result<void> result =
+      co_await (is_repeated ? run_after_frames(scope, write_blocks()) : write_blocks());
+  if (result || result.error().code != ErrorCode::no_space) co_return result;
+  // A logged trim frees its space, and a logged block has a slot to replace, only once destaged.
+  co_return co_await run_after_release(scope, writes_.get_end_number(), write_blocks());
+}
+
+bool DiskLog::has_incomplete_write(ExtentId extent, Version highest_version,
+                                   std::optional<uint32_t> index) const {
+  return writes_.has_incomplete_write(extent, highest_version, index) ||
+         std::ranges::any_of(barriers_, [&](const Barrier& barrier) {
+           const Scope& scope = barrier.scope;
+           return scope.extent == extent && scope.version && *scope.version <= highest_version &&
+                  (!index || scope.has_block({extent, *index}));
+         });
+}
+
+Task<Result<void>> DiskLog::run_after_frames(Scope scope, Task<Result<void>> operation) {
+  co_return co_await run_after_release(scope, find_end_number(scope), std::move(operation));
+}
+
+Task<Result<void>> DiskLog::run_after_release(Scope scope, uint64_t end_number,
+                                              Task<Result<void>> operation) {
+  Barrier barrier;
+  barrier.scope = scope;
+  barriers_.push_back(barrier);
+  EVAC_CO_TRY(co_await wait_for_release(end_number));
+  if (barrier.is_dropped) co_return make_drop_error(scope.extent);
+  // The writer reports the operation from here on.
+  barrier.scope.version.reset();
+  co_return co_await operation;
+}
+
+Task<Result<void>> DiskLog::wait_for_frames(ExtentId extent, std::vector<uint32_t> indices) {
+  uint64_t end_number = 0;
+  for (const Frame* frame : writes_.list_visible_frames(extent)) {
+    if (std::ranges::count(indices, frame->block.index) > 0)
+      end_number = std::max(end_number, frame->number + 1);
+  }
+  co_return co_await wait_for_release(end_number);
+}
+
+uint64_t DiskLog::find_end_number(const Scope& scope) const {
+  for (const Frame& frame : writes_.get_frames() | std::views::reverse) {
+    if (scope.has_block(frame.get_key())) return frame.number + 1;
+  }
+  return 0;
+}
+
+Task<Result<void>> DiskLog::wait_for_release(uint64_t end_number) {
+  for (const uint64_t failure_count = failure_count_; writes_.get_first_number() < end_number;) {
+    // A single failed flush is repeated.
+    if (failure_count_ > failure_count + 1 || metadata_.get_journal().has_failed()) {
+      co_return make_error(ErrorCode::io_error, "cannot destage the write log: disk_uuid={}",
+                           layout_.uuid);
+    }
+    awaited_number_ = std::max(awaited_number_, end_number);
+    frames_changed_.notify_all();
+    co_await round_ended_.wait();
+  }
+  co_return {};
+}
+
+uint64_t DiskLog::drop_frames(ExtentId extent) {
+  for (Barrier& barrier : barriers_) barrier.is_dropped |= barrier.scope.extent == extent;
+  if (!writes_.drop_frames(extent)) return 0;
+  for (Frame& frame : writes_.get_frames()) {
+    if (frame.is_dropped && std::exchange(frame.is_charged, false)) {
+      metadata_.get_space().release_charge();
+    }
+  }
+  return writes_.get_end_number();
+}
+
+Task<void> DiskLog::run_bindings() {
+  while (!metadata_.get_journal().has_failed()) {
+    const bool is_writing = get_now() < writing_end_time_;
+    bindings_.update_bindings(is_writing);
+    co_await writing_started_.wait_until(
+        is_writing || bindings_.get_count() > 0 ? get_now() + kLogPollInterval : TimePoint::max());
+  }
+}
+
+Task<void> DiskLog::run_destaging() {
+  while (true) {
+    while (!is_destaging_due()) {
+      co_await frames_changed_.wait_until(
+          writes_.get_frames().empty() ? TimePoint::max() : get_now() + kLogPollInterval);
+    }
+    is_failing_ = !co_await destage_frames();
+    if (is_failing_) ++failure_count_;
+    round_ended_.notify_all();
+    if (metadata_.get_journal().has_failed()) co_return;
+    if (is_failing_) co_await sleep_for(kLogPollInterval);
+  }
+}
+
+bool DiskLog::is_destaging_due() const {
+  const std::deque<Frame>& frames = writes_.get_frames();
+  if (frames.empty() || frames.front().state == FrameState::incomplete) return false;
+  return is_failing_ || awaited_number_ > writes_.get_first_number() ||
+         get_now() - frames.front().arrival_time >= options_.destaging_interval ||
+         frames.size() >= options_.maximum_frame_count / 2 || bindings_.needs_destaging();
+}
+
+bool DiskLog::is_destaging_urgent() const {
+  const std::deque<Frame>& frames = writes_.get_frames();
+  return frames.empty() || frames.size() >= options_.maximum_frame_count || !barriers_.empty() ||
+         get_now() - frames.front().arrival_time >= options_.maximum_frame_age * 2 / 3;
+}
+
+Task<Result<void>> DiskLog::destage_frames() {
+  std::deque<Frame>& frames = writes_.get_frames();
+  EVAC_CO_TRY(co_await destager_.destage_frames(frames));
+  const auto unresolved = std::ranges::find_if(
+      frames, [](const Frame& frame) { return frame.state != FrameState::resolved; });
+  const uint64_t end_number =
+      unresolved != frames.end() ? unresolved->number : writes_.get_end_number();
+  EVAC_CO_TRY(co_await metadata_.get_journal().commit(bindings_.append_position(end_number)));
+  while (writes_.get_first_number() < end_number) {
+    metadata_.release_logged_write(frames.front().is_charged);
+    writes_.release_first_frame();
+  }
+  bindings_.release_frames(end_number);
+  co_return {};
+}
+
+}  // namespace evac::store

@@ -1,0 +1,143 @@
+#include "disk/engine/log/log_bindings.h"
+
+#include "disk/engine/log/log_ring.h"
+
+namespace evac::store {
+namespace {
+
+/// Keeps a CommitPosition within a RuntimeFile.
+constexpr size_t kMaximumBindingCount = 6;
+
+}  // namespace
+
+LogBindings::LogBindings(const Layout& layout, Metadata& metadata, WriteLog* log)
+    : layout_(layout), metadata_(metadata), log_(log) {
+  if (log_ == nullptr) return;
+  std::vector<uint64_t> streams;
+  std::ranges::transform(metadata_.get_log_state().position.bindings, std::back_inserter(streams),
+                         &LogBinding::stream);
+  log_->set_streams(layout_.uuid, std::move(streams));
+}
+
+LogBindings::~LogBindings() {
+  if (log_ != nullptr) log_->erase_streams(layout_.uuid);
+}
+
+LogBindings::Binding* LogBindings::find_binding(uint64_t stream) {
+  const auto found = std::ranges::find(bindings_, stream, &Binding::stream);
+  return found != bindings_.end() ? &*found : nullptr;
+}
+
+bool LogBindings::is_active(const Binding& binding) const {
+  return binding.state == State::bound && metadata_.get_journal().is_durable(binding.position) &&
+         binding.ring->is_usable();
+}
+
+LogBindings::Binding* LogBindings::select_binding() {
+  if (bindings_.empty() || log_->is_stopping()) return nullptr;
+  for (const std::shared_ptr<RingHandle>& ring : log_->select_rings(layout_.is_encrypted())) {
+    for (Binding& binding : bindings_) {
+      if (binding.ring == ring && is_active(binding)) return &binding;
+    }
+  }
+  const auto other =
+      std::ranges::find_if(bindings_, std::bind_front(&LogBindings::is_active, this));
+  return other != bindings_.end() ? &*other : nullptr;
+}
+
+void LogBindings::update_bindings(bool is_writing) {
+  const RingList rings = is_writing ? log_->select_rings(layout_.is_encrypted()) : RingList();
+  JournalWriter& journal = metadata_.get_journal();
+  const auto is_selected = [&](const Binding& binding) {
+    return std::ranges::count(rings, binding.ring) > 0;
+  };
+  // A ring that is no longer selected serves until its successor does.
+  const bool has_successor =
+      rings.empty() || std::ranges::any_of(bindings_, [&](const Binding& binding) {
+        return is_selected(binding) && is_active(binding);
+      });
+  for (auto it = bindings_.begin(); it != bindings_.end();) {
+    Binding& binding = *it++;
+    const bool is_needed = is_selected(binding) || (!has_successor && is_active(binding));
+    if (binding.state == State::bound && !is_needed) binding.state = State::leaving;
+    if (binding.state == State::leaving && binding.sent_end <= get_first_frame()) {
+      binding.state = State::unbound;
+      binding.position = append_position(get_first_frame());
+      journal.schedule_commit();
+      if (!binding.ring->is_usable() || log_->is_stopping()) journal.request_commit();
+    }
+    if ((binding.state == State::listing && !is_needed) ||
+        (binding.state == State::unbound && journal.is_durable(binding.position))) {
+      erase_binding(binding.stream);
+    }
+  }
+  for (const std::shared_ptr<RingHandle>& ring : rings) {
+    const bool is_bound = std::ranges::any_of(bindings_, [&](const Binding& binding) {
+      return binding.ring == ring && binding.state <= State::bound;
+    });
+    if (is_bound || bindings_.size() == kMaximumBindingCount) continue;
+    bindings_.push_back({ring, WriteLog::draw_stream_id(layout_.uuid)});
+    publish_streams();
+    tasks_.spawn(bind_stream(ring, bindings_.back().stream));
+  }
+}
+
+Task<void> LogBindings::bind_stream(std::shared_ptr<RingHandle> ring, uint64_t stream) {
+  const Result<void> listed = co_await ring->call_method<void>(&LogRing::open_stream, stream);
+  Binding* const binding = find_binding(stream);
+  if (binding == nullptr) co_return;
+  if (!listed) co_return erase_binding(stream);
+  const bool has_other_binding = select_binding() != nullptr;
+  binding->state = State::bound;
+  binding->position = append_position(get_first_frame());
+  metadata_.get_journal().schedule_commit();
+  if (!has_other_binding) metadata_.get_journal().request_commit();
+}
+
+void LogBindings::erase_binding(uint64_t stream) {
+  std::erase_if(bindings_, [&](const Binding& binding) { return binding.stream == stream; });
+  publish_streams();
+}
+
+bool LogBindings::needs_destaging() const {
+  return std::ranges::any_of(bindings_, [&](const Binding& binding) {
+    return binding.sent_end > get_first_frame() &&
+           (binding.ring->is_filling || !binding.ring->is_usable() || log_->is_stopping());
+  });
+}
+
+JournalPosition LogBindings::append_position(uint64_t first_frame) {
+  LogPosition position{.first_frame = first_frame};
+  for (const Binding& binding : bindings_) {
+    if (binding.state == State::bound || binding.state == State::leaving) {
+      position.bindings.push_back({binding.ring->host, binding.stream});
+    }
+  }
+  return metadata_.append_log_position(position);
+}
+
+void LogBindings::release_frames(uint64_t end_number) const {
+  for (const Binding& binding : bindings_) {
+    if (binding.sent_end == 0) continue;
+    binding.ring->post_function([stream = binding.stream, end_number](LogRing& ring) {
+      ring.release_frames(stream, end_number);
+    });
+  }
+}
+
+void LogBindings::publish_streams() const {
+  std::vector<uint64_t> streams;
+  std::ranges::transform(bindings_, std::back_inserter(streams), &Binding::stream);
+  if (log_ != nullptr) log_->set_streams(layout_.uuid, std::move(streams));
+}
+
+std::vector<StreamPosition> LogBindings::list_acknowledged_positions() const {
+  std::vector<StreamPosition> positions;
+  for (const Binding& binding : bindings_) {
+    if (binding.acknowledged_end > 0)
+      positions.push_back({binding.stream, binding.acknowledged_end});
+  }
+  return positions;
+}
+
+}  // namespace evac::store

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <list>
+
+#include "disk/engine/log/write_log.h"
+#include "disk/engine/metadata.h"
+
+namespace evac::store {
+
+/// The rings to which one disk is bound. A stream is listed by its ring before the journal names
+/// it, takes frames only while that record is durable, and is named until its frames are destaged.
+class LogBindings {
+ public:
+  enum class State : uint8_t {
+    /// The ring has yet to list the stream.
+    listing,
+    /// The journal names it, durably from `position` on.
+    bound,
+    /// It takes no further frame.
+    leaving,
+    /// The journal omits it, durably from `position` on.
+    unbound,
+  };
+
+  struct Binding {
+    std::shared_ptr<RingHandle> ring;
+    uint64_t stream = 0;
+    State state = State::listing;
+    JournalPosition position = 0;
+    /// One more than the highest frame number that was sent, and that was acknowledged.
+    uint64_t sent_end = 0;
+    uint64_t acknowledged_end = 0;
+  };
+
+  /// Keeps the streams that the journal names needed, until the next change of the bindings.
+  LogBindings(const Layout& layout, Metadata& metadata, WriteLog* log);
+  LogBindings(const LogBindings&) = delete;
+  ~LogBindings();
+
+  size_t get_count() const { return bindings_.size(); }
+  Binding* find_binding(uint64_t stream);
+  /// Returns the binding for the next frames, or null.
+  Binding* select_binding();
+  /// Binds to the selected rings if `is_writing`, and leaves all others.
+  void update_bindings(bool is_writing);
+  /// True if a ring is filling, or if one with unreleased frames has failed.
+  bool needs_destaging() const;
+  /// Appends the replay position `first_frame` with the present bindings.
+  JournalPosition append_position(uint64_t first_frame);
+  /// Precondition: the replay position `end_number` is durable.
+  void release_frames(uint64_t end_number) const;
+  /// Tells the rings which streams to list.
+  void publish_streams() const;
+  std::vector<StreamPosition> list_acknowledged_positions() const;
+
+ private:
+  bool is_active(const Binding& binding) const;
+  uint64_t get_first_frame() const { return metadata_.get_log_state().position.first_frame; }
+  Task<void> bind_stream(std::shared_ptr<RingHandle> ring, uint64_t stream);
+  void erase_binding(uint64_t stream);
+
+  const Layout& layout_;
+  Metadata& metadata_;
+  /// Null if the store has no write log.
+  WriteLog* log_;
+  std::list<Binding> bindings_;
+  TaskScope tasks_;
+};
+
+}  // namespace evac::store

@@ -1,0 +1,169 @@
+#include "disk/engine/log/logged_writes.h"
+
+namespace evac::store {
+namespace {
+
+BlockInfo describe_frame(const Frame& frame) {
+  return {frame.block.index, frame.block.version,
+          frame.block.data.empty() ? BlockState::zero : BlockState::data};
+}
+
+}  // namespace
+
+Frame* LoggedWrites::find_frame(uint64_t number) {
+  return number >= first_number_ ? &frames_.at(number - first_number_) : nullptr;
+}
+
+Frame& LoggedWrites::add_frame(LoggedBlock logged) {
+  logged.number = get_end_number();
+  return frames_.emplace_back(std::move(logged));
+}
+
+void LoggedWrites::acknowledge_frame(Frame& frame) {
+  EVAC_CHECK(frame.state == FrameState::incomplete);
+  frame.state = FrameState::logged;
+  frame.is_acknowledged = true;
+  const Frame*& latest = latest_frames_[frame.get_key()];
+  if (latest == nullptr || latest->block.version <= frame.block.version) latest = &frame;
+}
+
+bool LoggedWrites::drop_frames(ExtentId extent) {
+  bool has_frame = false;
+  for (Frame& frame : frames_) {
+    if (frame.extent != extent) continue;
+    has_frame = frame.is_dropped = true;
+    frame.state = FrameState::resolved;
+    latest_frames_.erase(frame.get_key());
+  }
+  return has_frame;
+}
+
+void LoggedWrites::release_first_frame() {
+  const Frame& frame = frames_.front();
+  EVAC_CHECK(frame.state == FrameState::resolved);
+  const auto latest = latest_frames_.find(frame.get_key());
+  if (latest != latest_frames_.end() && latest->second == &frame) latest_frames_.erase(latest);
+  frames_.pop_front();
+  ++first_number_;
+}
+
+bool LoggedWrites::is_newer(const Frame& frame) const {
+  const Version stored = index_.get_entry(frame.get_key()).version;
+  return frame.block.version > stored ||
+         (frame.block.version == stored && frame.state != FrameState::resolved &&
+          index_.is_corrupt(frame.get_key()));
+}
+
+const Frame* LoggedWrites::find_visible_frame(BlockKey key) const {
+  const auto latest = latest_frames_.find(key);
+  return latest != latest_frames_.end() && is_newer(*latest->second) ? latest->second : nullptr;
+}
+
+std::vector<const Frame*> LoggedWrites::list_visible_frames(ExtentId extent) const {
+  std::vector<const Frame*> frames;
+  for (auto it = latest_frames_.lower_bound({extent, 0});
+       it != latest_frames_.end() && it->first.extent == extent; ++it) {
+    if (is_newer(*it->second)) frames.push_back(it->second);
+  }
+  return frames;
+}
+
+bool LoggedWrites::has_incomplete_write(ExtentId extent, Version highest_version,
+                                        std::optional<uint32_t> index) const {
+  return std::ranges::any_of(frames_, [&](const Frame& frame) {
+    return !frame.is_acknowledged && frame.extent == extent &&
+           index.value_or(frame.block.index) == frame.block.index &&
+           frame.block.version <= highest_version &&
+           (frame.state == FrameState::incomplete || is_newer(frame));
+  });
+}
+
+std::vector<ExtentId> LoggedWrites::list_extents() const {
+  std::vector<ExtentId> extents = index_.list_extents();
+  for (const auto& [key, frame] : latest_frames_) {
+    const auto position = std::ranges::lower_bound(extents, key.extent);
+    if ((position == extents.end() || *position != key.extent) && is_newer(*frame)) {
+      extents.insert(position, key.extent);
+    }
+  }
+  return extents;
+}
+
+std::vector<ExtentId> LoggedWrites::list_corrupt_extents() const {
+  std::vector<ExtentId> extents = index_.list_corrupt_extents();
+  std::erase_if(extents,
+                [&](ExtentId extent) { return get_summary(extent).corrupt_block_count == 0; });
+  return extents;
+}
+
+ExtentSummary LoggedWrites::get_summary(ExtentId extent) const {
+  ExtentSummary summary = index_.get_summary(extent);
+  for (const Frame* frame : list_visible_frames(extent)) {
+    const BlockInfo stored = index_.get_block_info(frame->get_key());
+    const bool has_record =
+        stored.state != BlockState::zero || stored.version > summary.version_floor;
+    summary.digest += hash_block(stored.index, frame->block.version) -
+                      (has_record ? hash_block(stored.index, stored.version) : 0);
+    if (!frame->block.data.empty()) ++summary.data_block_count;
+    if (stored.state != BlockState::zero) --summary.data_block_count;
+    if (stored.state == BlockState::corrupt) --summary.corrupt_block_count;
+  }
+  return summary;
+}
+
+BlockInfo LoggedWrites::get_block_info(BlockKey key) const {
+  const Frame* const frame = find_visible_frame(key);
+  return frame != nullptr ? describe_frame(*frame) : index_.get_block_info(key);
+}
+
+std::vector<BlockInfo> LoggedWrites::get_table(ExtentId extent, uint32_t first_index,
+                                               uint32_t count) const {
+  std::vector<BlockInfo> table = index_.get_table(extent, first_index, count);
+  overlay_rows(table, extent, first_index, count);
+  return table;
+}
+
+RangeTable LoggedWrites::get_range_table(ExtentId extent, uint32_t first_index,
+                                         uint32_t count) const {
+  RangeTable table = index_.get_range_table(extent, first_index, count);
+  const std::vector<uint32_t> indices = overlay_rows(table.blocks, extent, first_index, count);
+  if (indices.empty()) return table;
+  std::ranges::sort(table.blocks, {}, &BlockInfo::index);
+  for (ZeroRange range : std::exchange(table.zero_ranges, {})) {
+    for (auto it = std::ranges::lower_bound(indices, range.first_index);
+         it != indices.end() && *it < range.end_index; range.first_index = *it++ + 1) {
+      if (range.first_index < *it)
+        table.zero_ranges.push_back({range.first_index, *it, range.version});
+    }
+    if (range.first_index < range.end_index) table.zero_ranges.push_back(range);
+  }
+  return table;
+}
+
+std::vector<uint32_t> LoggedWrites::overlay_rows(std::vector<BlockInfo>& rows, ExtentId extent,
+                                                 uint32_t first_index, uint32_t count) const {
+  std::vector<BlockInfo> logged_rows;
+  std::vector<uint32_t> indices;
+  for (const Frame* frame : list_visible_frames(extent)) {
+    if (frame->block.index < first_index || frame->block.index - first_index >= count) continue;
+    logged_rows.push_back(describe_frame(*frame));
+    indices.push_back(frame->block.index);
+  }
+  if (indices.empty()) return {};
+  std::erase_if(
+      rows, [&](const BlockInfo& row) { return std::ranges::binary_search(indices, row.index); });
+  rows.insert(rows.end(), logged_rows.begin(), logged_rows.end());
+  return indices;
+}
+
+uint64_t LoggedWrites::get_data_block_count() const {
+  uint64_t count = index_.get_data_block_count();
+  for (const auto& [key, frame] : latest_frames_) {
+    if (!is_newer(*frame)) continue;
+    if (!frame->block.data.empty()) ++count;
+    if (index_.get_entry(key).has_data()) --count;
+  }
+  return count;
+}
+
+}  // namespace evac::store

@@ -1,0 +1,118 @@
+#include "disk/engine/log/write_log.h"
+
+namespace evac {
+namespace {
+
+/// With a single ring, a stall would have no standby, and the log no shorter path than its disk.
+constexpr ptrdiff_t kMinimumHardDiskRings = 2;
+constexpr uint64_t kDiskTagMask = 0xFFFF'FFFF;
+
+bool is_usable_hard_disk(const std::shared_ptr<store::RingHandle>& ring) {
+  return ring && !ring->is_flash && ring->is_usable();
+}
+
+}  // namespace
+
+void store::RingHandle::post_function(std::move_only_function<void(LogRing&)> function) {
+  run_on_runtime(runtime, [self = shared_from_this(), call = std::move(function)]() mutable {
+    if (self->ring != nullptr) call(*self->ring);
+  });
+}
+
+bool WriteLog::has_bindings() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(streams_, [](const auto& disk) { return !disk.second.empty(); });
+}
+
+void WriteLog::add_ring(std::shared_ptr<store::RingHandle> ring) {
+  const std::scoped_lock lock(mutex_);
+  rings_.push_back(std::move(ring));
+}
+
+void WriteLog::remove_ring(const store::RingHandle& ring) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(rings_, [&](const auto& other) { return other.get() == &ring; });
+}
+
+std::shared_ptr<store::RingHandle> WriteLog::find_ring(Uuid host) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::find(rings_, host, &store::RingHandle::host);
+  return found != rings_.end() ? *found : nullptr;
+}
+
+store::RingList WriteLog::select_rings(bool needs_encryption) {
+  if (is_stopping_) return {};
+  const auto is_permitted = [&](const auto& ring) {
+    return ring->is_encrypted || !needs_encryption;
+  };
+  const std::scoped_lock lock(mutex_);
+  for (const auto& ring : rings_) {
+    if (ring->is_flash && ring->is_usable() && is_permitted(ring)) return {ring};
+  }
+  if (!options_.uses_hard_disks) return {};
+  update_hosts();
+  store::RingList rings = hosts_;
+  if (rings.empty()) return {};
+  const int64_t turn = get_now().time_since_epoch() / options_.turn_time;
+  std::ranges::rotate(rings, rings.begin() + turn % std::ssize(rings));
+  if (incoming_host_) rings.push_back(incoming_host_);
+  std::erase_if(rings, std::not_fn(is_permitted));
+  return rings;
+}
+
+void WriteLog::update_hosts() {
+  std::erase_if(hosts_, std::not_fn(is_usable_hard_disk));
+  if (!is_usable_hard_disk(incoming_host_)) incoming_host_.reset();
+  if (hosts_.empty() &&
+      std::ranges::count_if(rings_, is_usable_hard_disk) < kMinimumHardDiskRings) {
+    return;
+  }
+  while (hosts_.size() < options_.host_count) {
+    auto host = incoming_host_ ? std::exchange(incoming_host_, nullptr) : take_next_host();
+    if (!host) return;
+    hosts_.push_back(std::move(host));
+    replacement_time_ = get_now() + options_.host_replacement_interval;
+  }
+  if (incoming_host_ && get_now() >= replacement_time_) {
+    hosts_[replaced_index_++ % hosts_.size()] = std::exchange(incoming_host_, nullptr);
+    replacement_time_ = get_now() + options_.host_replacement_interval;
+  } else if (!incoming_host_ && get_now() + options_.binding_lead_time >= replacement_time_) {
+    incoming_host_ = take_next_host();
+    replacement_time_ = get_now() + options_.binding_lead_time;
+  }
+}
+
+std::shared_ptr<store::RingHandle> WriteLog::take_next_host() {
+  for (size_t count = 0; count < rings_.size(); ++count) {
+    const auto& ring = rings_[next_ring_index_++ % rings_.size()];
+    if (is_usable_hard_disk(ring) && std::ranges::count(hosts_, ring) == 0) return ring;
+  }
+  return nullptr;
+}
+
+uint64_t WriteLog::draw_stream_id(Uuid disk) {
+  return (get_random()() & ~kDiskTagMask) | (disk.low & kDiskTagMask);
+}
+
+void WriteLog::set_streams(Uuid disk, std::vector<uint64_t> streams) {
+  const std::scoped_lock lock(mutex_);
+  streams_[disk] = std::move(streams);
+}
+
+void WriteLog::erase_streams(Uuid disk) {
+  const std::scoped_lock lock(mutex_);
+  streams_.erase(disk);
+}
+
+bool WriteLog::is_stream_needed(uint64_t stream) const {
+  const std::scoped_lock lock(mutex_);
+  bool is_disk_open = false;
+  for (const auto& [disk, streams] : streams_) {
+    if (((disk.low ^ stream) & kDiskTagMask) != 0) continue;
+    if (std::ranges::count(streams, stream) > 0) return true;
+    is_disk_open = true;
+  }
+  return !is_disk_open;
+}
+
+}  // namespace evac

@@ -1,0 +1,135 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "base/ids.h"
+#include "runtime/promise.h"
+
+namespace evac {
+
+struct WriteLogOptions {
+  /// Hard disks get rings, which a server uses while it has no flash ring.
+  bool uses_hard_disks = false;
+  /// A hard disk's ring takes this fraction of its slots.
+  uint32_t ring_slot_divisor = 128;
+
+  /// The hard disks that alternate as hosts, and the length of one turn.
+  size_t host_count = 2;
+  Duration turn_time = 1s;
+  Duration host_replacement_interval = 15s;
+  /// The disks get this long to bind to a new host before its first turn.
+  Duration binding_lead_time = 4s;
+  /// A disk unbinds after this time without a write.
+  Duration idle_timeout = 1min;
+
+  Duration destaging_interval = 2s;
+  /// A disk with an older frame logs no write.
+  Duration maximum_frame_age = 6s;
+  /// Of one disk. Further writes wait.
+  size_t maximum_frame_count = 1024;
+
+  /// A ring stalls if a request takes this long, or if a frame waits for `full_timeout`.
+  Duration stall_timeout = 200ms;
+  Duration full_timeout = 4s;
+  /// A ring rests for ten times the length of its stall, and at most for this time.
+  Duration stall_penalty = 30s;
+  /// A ring that is filling appends its frames of this age again.
+  Duration relocation_age = 2500ms;
+
+  /// A reopened ring waits this long for the disks that it lists.
+  Duration replay_timeout = 5min;
+  /// Returns how long an opening disk waits for the ring of `host`. Must be thread-safe.
+  std::function<Duration(Uuid host)> get_ring_timeout = [](Uuid /*host*/) { return 5min; };
+};
+
+namespace store {
+
+class LogRing;
+
+/// Lets any thread reach a LogRing, and can outlive it.
+struct RingHandle : std::enable_shared_from_this<RingHandle> {
+  RingHandle(Uuid host_uuid, bool is_flash_device, bool is_encrypted_host, LogRing& log_ring)
+      : host(host_uuid),
+        is_flash(is_flash_device),
+        is_encrypted(is_encrypted_host),
+        ring(&log_ring) {}
+
+  bool is_usable() const { return is_available && is_eligible; }
+  /// Runs `function` on the ring's thread, in the order of the calls, unless the ring is closed.
+  void post_function(std::move_only_function<void(LogRing&)> function);
+  /// Likewise calls `method` with `arguments` and a promise, and returns the result.
+  template <typename T, typename Method, typename... Arguments>
+  Task<Result<T>> call_method(Method method, Arguments... arguments) {
+    return Promise<T>::wait_for_result(
+        [self = shared_from_this(), method,
+         ... values = std::move(arguments)](Promise<T> promise) mutable {
+          self->post_function([method, ... moved = std::move(values),
+                               reply = std::move(promise)](LogRing& target) mutable {
+            (target.*method)(std::move(moved)..., std::move(reply));
+          });
+        });
+  }
+
+  const Uuid host;
+  const bool is_flash;
+  const bool is_encrypted;
+  std::atomic<bool> is_available = false;
+  std::atomic<bool> is_eligible = true;
+  /// Its disks should destage now.
+  std::atomic<bool> is_filling = false;
+  Runtime& runtime = Runtime::get_current();
+  /// Belongs to the thread of `runtime`. Null once the ring is closed.
+  LogRing* ring;
+};
+
+using RingList = std::vector<std::shared_ptr<RingHandle>>;
+
+}  // namespace store
+
+/// The rings of one server, and the schedule by which its disks use them; see docs/write-log.md.
+/// Thread-safe. It must outlive the stores.
+class WriteLog {
+ public:
+  explicit WriteLog(WriteLogOptions options) : options_(std::move(options)) {}
+
+  const WriteLogOptions& get_options() const { return options_; }
+  /// Makes every disk destage and unbind. Later writes are direct.
+  void request_stop() { is_stopping_ = true; }
+  bool is_stopping() const { return is_stopping_; }
+  /// False if every open disk is self-contained.
+  bool has_bindings() const;
+
+  void add_ring(std::shared_ptr<store::RingHandle> ring);
+  void remove_ring(const store::RingHandle& ring);
+  std::shared_ptr<store::RingHandle> find_ring(Uuid host) const;
+  /// Returns the rings to which a writing disk binds, in the order of preference for a frame.
+  store::RingList select_rings(bool needs_encryption);
+
+  /// Returns a random id, from which is_stream_needed can tell the disk.
+  static uint64_t draw_stream_id(Uuid disk);
+  /// Sets the streams that the journal of the open `disk` names or is about to name.
+  void set_streams(Uuid disk, std::vector<uint64_t> streams);
+  /// For a disk that closes. Its streams are needed until it opens again.
+  void erase_streams(Uuid disk);
+  bool is_stream_needed(uint64_t stream) const;
+
+ private:
+  void update_hosts();
+  std::shared_ptr<store::RingHandle> take_next_host();
+
+  const WriteLogOptions options_;
+  std::atomic<bool> is_stopping_ = false;
+  mutable std::mutex mutex_;
+  store::RingList rings_;
+  /// The hard disks that take turns, and the one that replaces `hosts_[replaced_index_]` next.
+  store::RingList hosts_;
+  std::shared_ptr<store::RingHandle> incoming_host_;
+  size_t replaced_index_ = 0;
+  size_t next_ring_index_ = 0;
+  TimePoint replacement_time_;
+  std::map<Uuid, std::vector<uint64_t>> streams_;
+};
+
+}  // namespace evac

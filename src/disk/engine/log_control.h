@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+namespace evac {
+
+enum class RingState : uint8_t {
+  none,
+  /// The ring is being read or formatted, or awaits the replay of its disks.
+  starting,
+  active,
+  /// A request has failed or was late.
+  stalled,
+};
+
+struct LogStatistics {
+  /// These describe the ring that the store hosts.
+  RingState ring_state = RingState::none;
+  uint64_t ring_bytes = 0;
+  uint64_t ring_used_bytes = 0;
+  uint64_t ring_written_bytes = 0;
+  /// The disks that are bound to it.
+  uint32_t ring_stream_count = 0;
+
+  /// These describe the store's own client writes since its opening.
+  uint64_t dirty_block_count = 0;
+  uint64_t logged_write_count = 0;
+  uint64_t direct_write_count = 0;
+  uint32_t binding_count = 0;
+  /// The opening has made the store salvaged, because a ring was lost.
+  bool has_lost_log = false;
+};
+
+/// One store's part in the write log of its server; see docs/write-log.md.
+class LogControl {
+ public:
+  virtual ~LogControl() = default;
+
+  virtual LogStatistics get_log_statistics() const = 0;
+  /// While it is false, no disk binds to this store's ring, and the bound ones leave it.
+  virtual void set_log_host_eligible(bool is_eligible) = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,296 @@
+#include <gtest/gtest.h>
+
+#include "support/logged_server.h"
+
+namespace evac::write_log_test {
+namespace {
+
+constexpr size_t kFlash = 2;
+
+class WriteLogTest : public testing::Test, public LoggedServer {
+ protected:
+  WriteLogTest() : LoggedServer(2, /*has_flash=*/true) {
+    options.uses_hard_disks = false;
+    restart();
+    bind_disk(0);
+  }
+
+  BlockStore& get_store() { return *disks[0].store; }
+  BlockInfo get_info(uint32_t index) { return get_store().get_block_info(make_extent(0), index); }
+
+  void log_write(Block block, size_t disk_index = 0) {
+    const uint64_t count = get_statistics(disk_index).logged_write_count;
+    ASSERT_TRUE(write(disk_index, std::move(block)));
+    ASSERT_EQ(get_statistics(disk_index).logged_write_count, count + 1);
+  }
+
+  /// Returns the offset of the frame that lies `distance` frames before the last one.
+  uint64_t get_frame_offset(size_t distance) {
+    return std::next(list_frames(disks[kFlash]).rbegin(), static_cast<ptrdiff_t>(distance))
+        ->second.first;
+  }
+  void damage_flash(std::initializer_list<uint64_t> offsets) {
+    for (const uint64_t offset : offsets) disks[kFlash].image->corrupt_byte(offset + 20);
+  }
+
+  void expect_block(uint32_t index, uint64_t counter, size_t disk_index = 0) {
+    const Result<Block> block = read(disk_index, index);
+    ASSERT_TRUE(block) << block.error().message;
+    EXPECT_EQ(block->version.minor, counter);
+    EXPECT_TRUE(has_expected_data(*block));
+    EXPECT_FALSE(disks[disk_index].store->is_salvaged());
+  }
+};
+
+TEST_F(WriteLogTest, AcknowledgesWithoutRequestToDiskAndReplaysAfterPowerLoss) {
+  disks[0].inject_faults({.hang = Hang{}});
+  log_write(make_data_block(0, 5));
+  log_write(make_zero_block(kExtentBlocks - 1, 1000));
+  expect_block(0, 5);
+  restart();
+  expect_block(0, 5);
+  EXPECT_EQ(get_info(kExtentBlocks - 1).state, BlockState::zero);
+}
+
+TEST_F(WriteLogTest, ShowsNothingBeforeMarkIsDurable) {
+  int request_count = 0;
+  disks[kFlash].intercept_request = [&](bool, uint64_t, uint64_t) -> Result<void> {
+    ++request_count;
+    EXPECT_EQ(get_info(0).version, Version{});
+    EXPECT_TRUE(get_store().has_incomplete_write(make_extent(0), {1, 5}, 0));
+    return {};
+  };
+  log_write(make_data_block(0, 5));
+  disks[kFlash].intercept_request = {};
+  EXPECT_EQ(request_count, 2);
+  EXPECT_FALSE(get_store().has_incomplete_write(make_extent(0), {1, 5}, 0));
+}
+
+TEST_F(WriteLogTest, DamagedAcknowledgedFrameIsCorruptAndDoesNotRevert) {
+  for (const uint32_t page : {0, 1}) {
+    bind_disk(0);
+    log_write(make_data_block(page, 4));
+    runtime.run_for(3s);
+    log_write(make_data_block(page, 5));
+    damage_flash({get_frame_offset(1) + page * kPageSize});
+    restart();
+    EXPECT_EQ(get_info(page).version.minor, 5);
+    EXPECT_EQ(read(0, page).error().code, ErrorCode::corrupt);
+    EXPECT_FALSE(get_store().is_salvaged());
+  }
+}
+
+TEST_F(WriteLogTest, DamagedMarkAloneLosesNothing) {
+  log_write(make_data_block(0, 5));
+  damage_flash({get_frame_offset(0)});
+  restart();
+  expect_block(0, 5);
+}
+
+TEST_F(WriteLogTest, TwoInvalidHeadersAtEndMakeDiskSalvaged) {
+  log_write(make_data_block(0, 5));
+  damage_flash({get_frame_offset(0), get_frame_offset(1)});
+  restart();
+  EXPECT_TRUE(get_store().is_salvaged());
+}
+
+TEST_F(WriteLogTest, FrameOfUnknownIdentityMakesDiskSalvaged) {
+  log_write(make_data_block(0, 5));
+  log_write(make_data_block(1, 6));
+  damage_flash({get_frame_offset(2), get_frame_offset(3)});
+  restart();
+  EXPECT_TRUE(get_store().is_salvaged());
+}
+
+TEST_F(WriteLogTest, LostFlashMakesOnlyBoundDisksSalvagedAndKeepsDestagedBlocks) {
+  log_write(make_data_block(0, 5));
+  runtime.run_for(3s);
+  log_write(make_data_block(0, 6));
+  disks[kFlash].is_absent = true;
+  restart();
+  EXPECT_TRUE(get_store().is_salvaged());
+  EXPECT_TRUE(get_statistics(0).has_lost_log);
+  EXPECT_EQ(get_info(0).version.minor, 5);
+  EXPECT_FALSE(disks[1].store->is_salvaged());
+}
+
+TEST_F(WriteLogTest, RolledBackFlashEndsContinuity) {
+  store::CommitPosition position;
+  get_store().set_commit_observer([&](const store::CommitPosition& latest) { position = latest; });
+  const MemoryDisk old_image = *disks[kFlash].image;
+  log_write(make_data_block(0, 5));
+  cut_power();
+  const MemoryDisk disk_image = *disks[0].image;
+  restart();
+  EXPECT_TRUE(get_store().get_opening_position().includes_position(position));
+  cut_power();
+  *disks[0].image = disk_image;
+  *disks[kFlash].image = old_image;
+  restart();
+  EXPECT_FALSE(get_store().is_salvaged());
+  EXPECT_FALSE(get_store().get_opening_position().includes_position(position));
+}
+
+TEST_F(WriteLogTest, DeadOrHungFlashLosesNothing) {
+  uint32_t index = 0;
+  for (const FaultInjection& fault :
+       {FaultInjection{.hang = Hang{}}, FaultInjection{.fail = true}}) {
+    bind_disk(0);
+    log_write(make_data_block(++index, 5));
+    disks[kFlash].inject_faults(fault);
+    ASSERT_TRUE(write(0, make_data_block(++index, 6)));
+    runtime.run_for(2s);
+    EXPECT_EQ(get_statistics(0).binding_count, 0);
+    disks[kFlash].is_absent = true;
+    restart();
+    expect_block(index - 1, 5);
+    expect_block(index, 6);
+    disks[kFlash].is_absent = false;
+    restart();
+    runtime.run_for(options.replay_timeout);
+  }
+}
+
+TEST_F(WriteLogTest, HungDiskNeitherPinsRingNorLosesItsFrames) {
+  bind_disk(1);
+  disks[0].inject_faults({.hang = Hang{}});
+  log_write(make_data_block(0, 5));
+  runtime.run_for(10s);
+  for (uint64_t counter = 1; counter < 1000; ++counter) {
+    log_write(make_data_block(counter % 8, counter), 1);
+    runtime.run_for(20ms);
+  }
+  restart();
+  expect_block(0, 5);
+}
+
+TEST_F(WriteLogTest, DiskThatCannotDestageStopsAcknowledging) {
+  disks[0].inject_faults({.write_error_rate = 1});
+  log_write(make_data_block(0, 5));
+  runtime.run_for(10s);
+  EXPECT_FALSE(write(0, make_data_block(1, 6)));
+  disks[0].inject_faults({.heal = true});
+  runtime.run_for(5s);
+  EXPECT_EQ(get_statistics(0).dirty_block_count, 0);
+  expect_block(0, 5);
+}
+
+TEST_F(WriteLogTest, FullRingDelaysWritersWithoutBypass) {
+  const uint64_t direct_count = get_statistics(0).direct_write_count;
+  for (uint64_t counter = 1; counter < 1000; ++counter) {
+    log_write(make_data_block(counter % 32, counter));
+  }
+  EXPECT_EQ(get_statistics(0).direct_write_count, direct_count);
+  restart();
+  expect_block(999 % 32, 999);
+}
+
+TEST_F(WriteLogTest, ReplayDoesNotUndoDropAlsoAfterCheckpoint) {
+  for (const int commit_count : {1, 80}) {
+    options.destaging_interval = 1h;
+    options.maximum_frame_age = options.idle_timeout = 2h;
+    restart();
+    bind_disk(0);
+    log_write(make_data_block(0, 5000));
+    ASSERT_TRUE(write(0, make_data_block(0, 1), make_extent(1)));
+    get_store().drop_extent(make_extent(0));
+    for (int count = 0; count < commit_count; ++count) {
+      ASSERT_TRUE(get_store().get_records().put_record("counter", std::to_string(count)));
+      ASSERT_TRUE(runtime.run(get_store().get_records().commit_records()));
+    }
+    ASSERT_TRUE(write(0, make_data_block(1, commit_count + 1), make_extent(1)));
+    EXPECT_GT(get_statistics(0).dirty_block_count, 0);
+    restart();
+    EXPECT_EQ(get_store().list_extents(), std::vector{make_extent(1)});
+    EXPECT_EQ(read(0, 1, make_extent(1))->version.minor, commit_count + 1);
+  }
+}
+
+TEST_F(WriteLogTest, FloorKeepsLoggedBlockBelowIt) {
+  log_write(make_data_block(0, 5));
+  ASSERT_TRUE(runtime.run(get_store().raise_floor(make_extent(0), {1, 9})));
+  restart();
+  expect_block(0, 5);
+}
+
+TEST_F(WriteLogTest, ReplayDoesNotUndoReversion) {
+  log_write(make_data_block(0, 5));
+  ASSERT_TRUE(runtime.run(get_store().revert_block(make_extent(0), make_data_block(0, 3), {1, 6})));
+  restart();
+  expect_block(0, 3);
+}
+
+TEST_F(WriteLogTest, ChangesVersionOfLoggedBlock) {
+  log_write(make_data_block(0, 5));
+  ASSERT_TRUE(runtime.run(get_store().change_version(make_extent(0), 0, {1, 5}, {1, 9})));
+  restart();
+  EXPECT_EQ(read(0, 0)->version.minor, 9);
+  EXPECT_EQ(read(0, 0)->checksum, make_data_block(0, 5).checksum);
+}
+
+TEST_F(WriteLogTest, RefusesOtherContentsAtLoggedVersion) {
+  log_write(make_data_block(0, 5));
+  Block other = make_data_block(0, 6);
+  other.version = {1, 5};
+  EXPECT_EQ(write(0, other).error().code, ErrorCode::conflict);
+  EXPECT_TRUE(write(0, make_data_block(0, 5)));
+}
+
+TEST_F(WriteLogTest, ScrubbingAndReadBackReachTheDisk) {
+  log_write(make_data_block(0, 5));
+  ASSERT_TRUE(runtime.run(get_store().read_back_journal(IoPriority::evacuation)));
+  EXPECT_EQ(get_statistics(0).dirty_block_count, 0);
+  log_write(make_data_block(0, 6));
+  disks[0].inject_faults({.read_error_rate = 1});
+  expect_block(0, 6);
+  EXPECT_FALSE(runtime.run(get_store().read_block(make_extent(0), 0, IoPriority::scrub)));
+}
+
+TEST_F(WriteLogTest, StoppedOrIdleDiskIsSelfContained) {
+  for (const bool is_stopped : {false, true}) {
+    bind_disk(0);
+    log_write(make_data_block(is_stopped ? 1 : 0, 5));
+    if (is_stopped) log->request_stop();
+    runtime.run_for(is_stopped ? 1s : 2min);
+    EXPECT_FALSE(log->has_bindings());
+  }
+  disks[kFlash].is_absent = true;
+  restart();
+  expect_block(0, 5);
+  expect_block(1, 5);
+}
+
+TEST_F(WriteLogTest, FullDiskRefusesNewBlocksBeforeAcknowledging) {
+  uint32_t count = 0;
+  const auto write_next = [&] {
+    return write(0, make_data_block(count % kExtentBlocks, 5),
+                 make_extent(1 + count / kExtentBlocks));
+  };
+  while (write_next()) ++count;
+  EXPECT_EQ(write_next().error().code, ErrorCode::no_space);
+  const StoreUsage usage = get_store().get_usage();
+  EXPECT_EQ(usage.used_bytes, usage.get_limit(SpaceClass::client));
+  log_write(make_data_block(kExtentBlocks - 1, 1000));
+  restart();
+  EXPECT_EQ(get_store().get_usage().used_bytes, usage.used_bytes);
+}
+
+TEST(HardDiskLogTest, RotatesOverEligibleDisksOnly) {
+  LoggedServer server(5, /*has_flash=*/false);
+  server.restart();
+  server.disks[4].store->set_log_host_eligible(false);
+  server.bind_disk(4);
+  const uint64_t direct_count = server.get_statistics(4).direct_write_count;
+  for (uint64_t counter = 1; counter < 600; ++counter) {
+    ASSERT_TRUE(server.write(4, make_data_block(0, counter)));
+    server.runtime.run_for(200ms);
+    ASSERT_LE(server.get_statistics(4).binding_count, 3);
+  }
+  EXPECT_EQ(server.get_statistics(4).direct_write_count, direct_count);
+  for (size_t index = 0; index < 5; ++index) {
+    EXPECT_EQ(server.get_statistics(index).ring_written_bytes > 50 * kBlockSize, index < 4);
+  }
+}
+
+}  // namespace
+}  // namespace evac::write_log_test
