@@ -15,7 +15,6 @@ These commits and their predecessors are ancestors through merges that take none
 | 11c015c4 | A fix of `test_cluster_images.py`; untested |
 | b0f49d72 | The latest form of the reserved versions |
 | 55e4c62e | Synchronization without ballots, the join on servers, the replica's trust state |
-| f7824b2d, 78003384 | Writer sessions and the leader's sweep. They need a Spin model, and the adaptation of the simulation and integration tests. |
 | bd55d875 | `BlockStore` divided by job; random volume ids in the random simulation |
 
 ## Measured on 1d6809e6
@@ -32,16 +31,12 @@ These commits and their predecessors are ancestors through merges that take none
 
 - A value that is read through a short set has only two copies, so the loss of both can still change it.
 - Ballots do not use `change_version`. Finality ignores restarts that precede the generation, which is not modelled.
-- `VolumeRecord::sessions` must follow `fence_revision` and `unfence_revision`.
 - The new C++ tests of the read rules and of the safeguards have not been seen to fail without their changes.
 - The cutover's comparison, the confirmation of a restored map and the revocation bounds have no Spin model.
 - The unencrypted map became a stated limit, although encryption would protect dedicated etcd machines.
 - With range trims, `nbdinfo --map` of a trimmed shared volume of 1 TiB takes 20.7 instead of 0.6 s (one run, `-Oz`, under load).
 - The new synchronization had 27 failed scripted tests and one untraced crash on an older base. About 30 planted bugs and most docs
   need updates. Its fix of seed 44, a short set without a witness, is not modelled. The deep search `RESTARTS=1 BALLOTS=2` needs a rerun.
-- The two halves of the sessions have not been tested together, and their base has outdated copies of other commits (rebase from 767ed2bd).
-  The deletion of aliases reopens a fixed case of translated addresses. The migration loses the token of a process that closed cleanly,
-  and does not set `has_unconfirmed_fence`. Nothing sets `unfence_revision`. The checker's error of seed 74994 remains.
 
 ## Open points of the product
 
