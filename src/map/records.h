@@ -91,6 +91,8 @@ struct DiskRecord {
   bool is_online() const { return presence == DiskPresence::online; }
   bool is_encrypted() const { return key_id != Uuid(); }
   bool is_lost() const { return presence >= DiskPresence::failed; }
+  /// The disk counts in the capacity and in the failure domains.
+  bool has_capacity() const { return !is_lost() && !is_log_device; }
 
   DiskId id = DiskId::none;
   Uuid uuid;
@@ -136,6 +138,8 @@ struct DiskRecord {
   /// map/command_lineage.h.
   Revision drain_revision = Revision::none;
   Revision score_revision = Revision::none;
+  /// A flash device, which holds its server's write log and no extent.
+  bool is_log_device = false;
   UnknownFields unknown_fields;
 };
 

@@ -104,6 +104,7 @@ struct ListDisksRequest {
   bool allows_outdated_map = false;
   /// Also lists the disks that were removed in the last seven days.
   bool includes_recent_removals = false;
+  bool includes_log_devices = false;
 };
 
 enum class DiskAction : uint8_t {

@@ -59,6 +59,7 @@ struct DiskRegistration {
   /// Empty if the system does not report them.
   std::string serial;
   std::string slot;
+  bool is_log_device = false;
 };
 
 struct RegisterDisksRequest {

@@ -277,6 +277,7 @@ struct AddDiskRequest {
   uint64_t size_bytes = 0;
   /// Unless it is empty, any other server refuses the request.
   std::string server;
+  bool is_log_device = false;
 };
 
 /// ErrorCode::retry until the shard has registered its disks and loaded their map entries.

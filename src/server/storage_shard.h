@@ -25,6 +25,8 @@ struct DiskSpecification {
   /// Overrides the firmware that the disk's telemetry reports.
   std::string firmware;
   DiskOverrides overrides;
+  /// A blank device is formatted as a flash device. Of any other one, the superblock decides.
+  bool is_log_device = false;
 };
 
 /// What the shards of one server share.

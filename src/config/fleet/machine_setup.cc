@@ -167,12 +167,12 @@ Result<void> MachineSetup::install_files(const std::vector<DiscoveredDevice>& de
     EVAC_TRY(transfer_ownership(configuration_directory_ / role));
     EVAC_TRY(transfer_ownership(get_configuration_path(role)));
   }
-  std::vector<std::string> paths;
+  std::vector<DiskSpecification> disks;
   for (const DiscoveredDevice& device : devices) {
-    if (device.is_blank()) paths.push_back(device.path);
+    if (device.is_blank()) disks.push_back({.path = device.path});
   }
-  if (paths.empty()) return {};
-  EVAC_TRY(record_first_disks(get_data_directory(kStorageRole), paths));
+  if (disks.empty()) return {};
+  EVAC_TRY(record_first_disks(get_data_directory(kStorageRole), disks));
   return has_service_user ? transfer_ownership(get_data_directory(kStorageRole)) : Result<void>();
 }
 

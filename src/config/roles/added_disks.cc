@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <map>
 
 #include "config/atomic_directory.h"
 #include "config/text_file.h"
@@ -11,6 +12,24 @@ namespace {
 
 /// Holds one file for each disk, which contains its path.
 constexpr std::string_view kDirectoryName = "added-disks";
+/// Starts the name of a flash device's file.
+constexpr std::string_view kFlashPrefix = "flash-";
+
+std::string make_disk_file_name(std::string_view name, bool is_log_device) {
+  return fmt::format("{}{}", is_log_device ? kFlashPrefix : "", name);
+}
+
+/// Returns, by path, whether the disk is a flash device.
+Result<std::map<std::string, bool>> read_added_disks(const std::filesystem::path& data_directory) {
+  std::map<std::string, bool> disks;
+  std::error_code absence;
+  for (const auto& file :
+       std::filesystem::directory_iterator(data_directory / kDirectoryName, absence)) {
+    disks[EVAC_TRY(read_text_file(file.path(), PATH_MAX))] |=
+        file.path().filename().string().starts_with(kFlashPrefix);
+  }
+  return disks;
+}
 
 }  // namespace
 
@@ -19,8 +38,9 @@ bool contains_disk_path(const std::vector<DiskSpecification>& disks, const std::
 }
 
 Result<void> record_added_disk(const std::filesystem::path& data_directory, Uuid disk,
-                               const std::string& path) {
-  const std::filesystem::path file = data_directory / kDirectoryName / fmt::format("{}", disk);
+                               const std::string& path, bool is_log_device) {
+  const std::filesystem::path file =
+      data_directory / kDirectoryName / make_disk_file_name(fmt::format("{}", disk), is_log_device);
   if (read_text_file(file, path.size()) == path) return {};
   Result<void> result = create_private_directory(file.parent_path());
   if (result) result = write_text_file(file, path);
@@ -30,12 +50,14 @@ Result<void> record_added_disk(const std::filesystem::path& data_directory, Uuid
 }
 
 Result<void> record_first_disks(const std::filesystem::path& data_directory,
-                                const std::vector<std::string>& paths) {
+                                const std::vector<DiskSpecification>& disks) {
   EVAC_TRY(create_private_directory(data_directory));
   return create_directory_atomically(
       data_directory / kDirectoryName, [&](const std::filesystem::path& output) -> Result<void> {
-        for (size_t index = 0; index < paths.size(); ++index) {
-          EVAC_TRY(write_text_file(output / fmt::format("first-{}", index), paths[index]));
+        for (size_t index = 0; index < disks.size(); ++index) {
+          const std::string name =
+              make_disk_file_name(fmt::format("first-{}", index), disks[index].is_log_device);
+          EVAC_TRY(write_text_file(output / name, disks[index].path));
         }
         return {};
       });
@@ -43,20 +65,17 @@ Result<void> record_first_disks(const std::filesystem::path& data_directory,
 
 Result<std::set<std::string>> list_added_disks(const std::filesystem::path& data_directory) {
   std::set<std::string> paths;
-  std::error_code absence;
-  for (const auto& file :
-       std::filesystem::directory_iterator(data_directory / kDirectoryName, absence)) {
-    paths.insert(EVAC_TRY(read_text_file(file.path(), PATH_MAX)));
-  }
+  for (const auto& [path, is_log_device] : EVAC_TRY(read_added_disks(data_directory)))
+    paths.insert(path);
   return paths;
 }
 
 Result<void> append_added_disks(const std::filesystem::path& data_directory,
                                 std::vector<DiskSpecification>& disks) {
   std::error_code absence;
-  for (const std::string& path : EVAC_TRY(list_added_disks(data_directory))) {
+  for (const auto& [path, is_log_device] : EVAC_TRY(read_added_disks(data_directory))) {
     if (!contains_disk_path(disks, path) && std::filesystem::exists(path, absence)) {
-      disks.push_back({.path = path});
+      disks.push_back({.path = path, .is_log_device = is_log_device});
     }
   }
   return {};

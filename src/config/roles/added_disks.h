@@ -11,11 +11,11 @@ namespace evac {
 
 /// Thread-safe for distinct disks.
 Result<void> record_added_disk(const std::filesystem::path& data_directory, Uuid disk,
-                               const std::string& path);
+                               const std::string& path, bool is_log_device = false);
 
-/// Records `paths` for a server without any, which formats them when it starts.
+/// Records `disks` for a server without any, which formats them when it starts.
 Result<void> record_first_disks(const std::filesystem::path& data_directory,
-                                const std::vector<std::string>& paths);
+                                const std::vector<DiskSpecification>& disks);
 
 Result<std::set<std::string>> list_added_disks(const std::filesystem::path& data_directory);
 

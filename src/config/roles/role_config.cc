@@ -10,6 +10,7 @@
 
 #include "config/config_table.h"
 #include "config/credentials.h"
+#include "config/roles/added_disks.h"
 #include "config/units.h"
 #include "net/socket_owner.h"
 #include "protocol/discovery_messages.h"
@@ -83,6 +84,20 @@ std::vector<DiskSpecification> read_disks(ConfigTable& table,
   return disks;
 }
 
+void append_flash_devices(ConfigTable& table, const std::filesystem::path& data_directory,
+                          std::vector<DiskSpecification>& disks) {
+  for (ConfigTable& flash_table : table.read_tables("flash")) {
+    DiskSpecification device{.is_log_device = true};
+    flash_table.read_required("path", device.path, parse_text);
+    flash_table.read_optional("size", device.size_bytes, parse_disk_size);
+    device.path = (data_directory / device.path).lexically_normal();
+    if (contains_disk_path(disks, device.path)) {
+      flash_table.reject_key("path", fmt::format("{} is listed twice", device.path));
+    }
+    disks.push_back(std::move(device));
+  }
+}
+
 void check_shard_ports(ConfigTable& table, std::string_view key, const std::string& address,
                        uint32_t shard_count) {
   const auto parsed = parse_address(address);
@@ -119,6 +134,7 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
   config.data_directory = common.data_directory;
   shard.disks = read_disks(table, common.data_directory);
   shard.shard_count = get_default_shard_count(shard.disks.empty() ? SIZE_MAX : shard.disks.size());
+  append_flash_devices(table, common.data_directory, shard.disks);
   table.read_optional("threads", shard.shard_count, make_integer_parser(1, kMaximumThreadCount));
   check_shard_ports(table, "listen", shard.listen_address, shard.shard_count);
   check_shard_ports(table, "advertise", shard.advertised_address, shard.shard_count);
@@ -214,6 +230,11 @@ GatewayOptions read_gateway_config(ConfigTable& table, const RoleConfig& common)
 }  // namespace
 
 DeviceOptions StorageConfig::get_device_options(const DiskSpecification& disk) const {
+  if (disk.is_log_device) {
+    return {disk.path, disk.size_bytes,
+            simulation_model ? std::optional(DiskModel::ssd) : std::nullopt, prewrite,
+            has_compact_disks};
+  }
   DiskOverrides overrides = disk.overrides;
   if (!overrides.kind) overrides.kind = disk_overrides.kind;
   if (!overrides.queue_depth) overrides.queue_depth = disk_overrides.queue_depth;

@@ -60,7 +60,7 @@ struct DiskLimit {
 std::vector<DiskLimit> list_disk_limits(const Fleet& fleet) {
   std::vector<DiskLimit> disks;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (disk.record.is_lost() || disk.record.is_flagged()) continue;
+    if (!disk.record.has_capacity() || disk.record.is_flagged()) continue;
     const StoreUsage& usage = disk.report.usage;
     disks.push_back({fleet.get_domains().get_location(disk.record.id),
                      usage.get_limit(SpaceClass::client), usage.get_limit(SpaceClass::planned_move),

@@ -19,7 +19,7 @@ std::map<std::string_view, ModelTimes> compute_slow_thresholds(const Fleet& flee
   std::vector<Duration> fleet_times;
   for (const FleetDisk& disk : fleet.get_disks()) {
     ModelTimes& model = models[disk.record.model];
-    if (!fleet.is_readable(disk)) continue;
+    if (!fleet.is_readable(disk) || disk.record.is_log_device) continue;
     model.service_times.push_back(disk.report.statistics.service_time);
     fleet_times.push_back(disk.report.statistics.service_time);
   }

@@ -66,12 +66,12 @@ bool FailureDomains::update_disk(const DiskRecord& record) {
     batches_.push_back({record.model, record.firmware, location.model});
   }
   Disk disk{.capacity_bytes = record.capacity_bytes,
-            .is_lost = record.is_lost(),
+            .is_lost = !record.has_capacity(),
             .is_offline = record.presence == DiskPresence::offline,
             .drain_cause = record.drain_cause,
             .has_elevated_risk = assess_disk(record, {}).risk >= kElevatedRisk,
             .firmware_change_time = record.firmware_change_time};
-  if (record.is_flagged() || record.is_lost()) {
+  if (!record.is_log_device && (record.is_flagged() || record.is_lost())) {
     // Until the leader has recorded the time, the time of this controller's observation stands in.
     disk.incident_time = record.incident_time ? record.incident_time : disks_[index].incident_time;
     if (!disk.incident_time && record.presence != DiskPresence::removed) {

@@ -104,9 +104,10 @@ class Fleet {
   }
   /// What the leader records as DiskRecord::is_slow.
   bool is_slow(const FleetDisk& disk) const { return disk.history.is_slow() || is_outlier(disk); }
-  /// Available and not slow, so it may be in a write set.
+  /// An available data disk that is not slow, so it may be in a write set.
   bool is_writable(const FleetDisk& disk) const {
-    return is_available(disk) && !disk.record.is_slow && !is_slow(disk);
+    return is_available(disk) && !disk.record.is_log_device && !disk.record.is_slow &&
+           !is_slow(disk);
   }
   const FailureDetector& get_detector() const { return detector_; }
   /// False shortly after this controller started, was paused or was cut off, when

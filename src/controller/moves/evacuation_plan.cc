@@ -48,7 +48,7 @@ class Planner {
  private:
   bool is_draining(DiskId disk) const {
     const DiskRecord& record = fleet_.get_disk(disk).record;
-    return record.is_flagged() && !record.is_lost();
+    return record.is_flagged() && record.has_capacity();
   }
 
   size_t count_flagged(const ReplicaSet& disks) const {

@@ -137,7 +137,7 @@ std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels() {
   std::vector<Level> levels = list_levels(Purpose::leveling);
   const bool is_disk_absent = std::cmp_less(
       levels.size(), std::ranges::count_if(fleet_.get_disks(), [](const FleetDisk& disk) {
-        return !disk.record.is_lost() && !disk.record.is_flagged();
+        return disk.record.has_capacity() && !disk.record.is_flagged();
       }));
   is_leveling_ |= std::ranges::any_of(levels, [&](const Level& level) {
     return fleet_.get_disk(level.disk).report.usage.get_overcommitted_bytes() > 0;

@@ -21,7 +21,7 @@ uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume)
       divide_rounding_up(volume.size_bytes, volume.stripe_unit_blocks * kBlockSize);
   // More extents than disks would add only seeks.
   const uint64_t disk_count = std::ranges::count_if(
-      state.get_disks(), [](const auto& disk) { return !disk.second.is_lost(); });
+      state.get_disks(), [](const auto& disk) { return disk.second.has_capacity(); });
   return std::min<uint64_t>({kDefaultStripeWidth, unit_count, disk_count});
 }
 

@@ -169,6 +169,9 @@ Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisk
   std::vector<DiskId> removed_disks = request.removed_disks;
   if (request.includes_recent_removals) add_recent_removals(controller_.get_map(), removed_disks);
   ListDisksRequest::Response response{summarize_disks(controller_, removed_disks)};
+  if (!request.includes_log_devices) {
+    std::erase_if(response.disks, [](const auto& disk) { return disk.record.is_log_device; });
+  }
   const bool is_reliable = is_current && controller_.check_reconciled() &&
                            controller_.recovery.check_confirmed() &&
                            controller_.recovery.get_census().unknown_extent_count == 0;

@@ -135,7 +135,7 @@ void check_free_space(const Fleet& fleet, const MapState& state, Checks& checks)
   const uint64_t extent_size = state.get_cluster()->get_extent_size();
   for (const FleetDisk& disk : fleet.get_disks()) {
     if (servers_with_room.size() == kReplicaCount) return;
-    if (disk.record.is_lost()) continue;
+    if (!disk.record.has_capacity()) continue;
     const uint32_t server = fleet.get_domains().get_location(disk.record.id).server;
     servers.insert(server);
     if (!fleet.is_available(disk) ||
@@ -199,7 +199,7 @@ void check_drain_space(const Fleet& fleet, Checks& checks) {
   std::vector<uint64_t> required_bytes(domains.get_batches().size());
   uint64_t free_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (disk.record.is_lost()) continue;
+    if (!disk.record.has_capacity()) continue;
     const DiskId id = disk.record.id;
     const uint64_t room =
         disk.record.is_flagged() ? 0 : get_free_bytes(fleet, id, SpaceClass::planned_move);

@@ -84,7 +84,7 @@ Result<void> check_total_space(const Fleet& fleet, const VolumeRecord& volume,
                                uint64_t added_bytes) {
   uint64_t free_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (!disk.record.is_lost())
+    if (disk.record.has_capacity())
       free_bytes += get_free_bytes(fleet, disk.record.id, SpaceClass::client);
   }
   if (added_bytes <= free_bytes / kReplicaCount) return {};

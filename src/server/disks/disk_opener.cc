@@ -1,6 +1,7 @@
 #include "server/disks/disk_opener.h"
 
 #include "disk/engine/erasure.h"
+#include "disk/engine/log/write_log.h"
 #include "keys/cipher.h"
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
@@ -32,6 +33,14 @@ bool may_hold_plaintext(const GetClusterRequest::Response& records, const std::s
          (latest->presence != DiskPresence::removed || !latest->is_drain_recorded);
 }
 
+Result<void> check_device_role(const DiskSpecification& specification,
+                               const store::Superblock& superblock) {
+  if (superblock.is_log_device() == specification.is_log_device) return {};
+  return make_error(ErrorCode::invalid_argument, "the device is formatted as {}",
+                    superblock.is_log_device() ? "a flash device, not as a data disk"
+                                               : "a data disk, not as a flash device");
+}
+
 }  // namespace
 
 bool is_disk_absent(const Error& error) {
@@ -51,6 +60,10 @@ const DiskRecord* DiskOpener::find_record(Uuid uuid) const {
 Task<Result<void>> DiskOpener::load_records() {
   records_ = EVAC_CO_TRY(
       co_await call_until_answered(shard_.controllers, GetClusterRequest{options_.server}));
+  // A removed disk never opens again, so no ring needs to keep its frames.
+  for (const DiskRecord& record : records_.removed_disks) {
+    if (context_.write_log != nullptr) context_.write_log->set_streams(record.uuid, {});
+  }
   co_return {};
 }
 
@@ -99,6 +112,12 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
   while (!is_name_verified_) co_await name_verified_.wait();
   bool is_relocated = false;
   if (disk.superblock) {
+    // Device names can change between boots, so only an addition is refused.
+    if (const Result<void> role = check_device_role(specification, *disk.superblock); !role) {
+      if (is_added) co_return std::unexpected(role.error());
+      log_message(LogLevel::warning, "{}, and keeps that role: path={}", role.error().message,
+                  path);
+    }
     // A drive that was reset or plugged in again can have another path.
     if (const DiskRecord* record = find_record(disk.superblock->uuid);
         is_added && record != nullptr && record->is_lost()) {
@@ -246,6 +265,7 @@ Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
   store::Superblock& superblock = disk.superblock.emplace(
       store::make_superblock(shard_.view.get_cluster().id, shard_.view.get_cluster().extent_blocks,
                              properties.size_bytes));
+  if (specification.is_log_device) superblock.required_features |= store::kLogDeviceFeature;
   if (cluster_key && !properties.is_compact) {
     if (locked_serial && may_hold_plaintext(records_, specification.path, *locked_serial)) {
       log_message(LogLevel::info, "erasing the plaintext of a former disk: path={} size_bytes={}",

@@ -24,7 +24,8 @@ DiskRegistration describe_disk(const DiskSpecification& specification, BlockStor
       .model = health.model,
       .firmware = specification.firmware.empty() ? health.firmware : specification.firmware,
       .capacity_bytes = store.get_usage().capacity_bytes,
-      .key_id = get_key_id(store.get_superblock())};
+      .key_id = get_key_id(store.get_superblock()),
+      .is_log_device = store.get_superblock().is_log_device()};
   describe_history(store, registration);
   return registration;
 }
@@ -73,7 +74,7 @@ std::vector<DiskSpecification> DiskRegistrar::list_own_disks() const {
     add_if_owned(options_.disks[index], index);
   }
   for (const DiskRecord& record : opener_.get_records().disks) {
-    add_if_owned({.path = record.path}, record.shard_index);
+    add_if_owned({.path = record.path, .is_log_device = record.is_log_device}, record.shard_index);
   }
   for (const std::string& path : added_paths_) add_if_owned({.path = path}, options_.shard_index);
   return disks;
@@ -256,7 +257,10 @@ Task<Result<AddDiskRequest::Response>> DiskRegistrar::add_disk(const AddDiskRequ
     co_return make_error(ErrorCode::timeout, "the device does not answer");
   };
   std::vector<Task<Result<DiskId>>> tasks;
-  tasks.push_back(attach_disk({request.path, request.size_bytes}, /*is_added=*/true));
+  tasks.push_back(attach_disk({.path = request.path,
+                               .size_bytes = request.size_bytes,
+                               .is_log_device = request.is_log_device},
+                              /*is_added=*/true));
   tasks.push_back(detect_hang());
   const DiskId id = EVAC_CO_TRY(co_await wait_for_first(std::move(tasks)));
   const std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(id);
@@ -278,13 +282,14 @@ Task<Result<EmptyResponse>> DiskRegistrar::open_recorded_disk(
       make_error(ErrorCode::not_found, "server={} does not await disk_uuid={} at path={}",
                  options_.server, request.disk, request.path);
   if (!is_needed()) co_return refusal;
-  const DiskSpecification specification{.path = request.path};
+  DiskSpecification specification{.path = request.path};
   {
     // The attachment would format a blank device.
     const std::unique_ptr<Device> device =
         EVAC_CO_TRY(co_await context_.open_device(specification));
     const auto superblock = EVAC_CO_TRY(co_await store::read_superblock(*device));
     if (!superblock || superblock->uuid != request.disk || !is_needed()) co_return refusal;
+    specification.is_log_device = superblock->is_log_device();
   }
   added_paths_.insert(request.path);
   context_.survey.assign_path(request.path, options_.shard_index);

@@ -86,6 +86,15 @@ Result<void> check_new_directory(const ClusterLayout& layout) {
                       directory.string(), disk_count, format_size(options.disk_size),
                       format_size(etcd_bytes), format_size(available_bytes));
   }
+  if (!options.has_compact_disks &&
+      options.flash_size >
+          (available_bytes - etcd_bytes - disk_count * options.disk_size) / options.server_count) {
+    return make_error(ErrorCode::no_space,
+                      "not enough space in {}: {} flash devices of {} do not fit beside the disks "
+                      "in the {} available; reduce --flash-size",
+                      directory.string(), options.server_count, format_size(options.flash_size),
+                      format_size(available_bytes));
+  }
   if (::chmod(directory.c_str(), S_IRWXU) == 0) return {};
   const int error_number = errno;
   return make_system_error(ErrorCode::io_error, "cannot set the mode of " + directory.string(),

@@ -94,8 +94,15 @@ Result<std::vector<DiskSummary>> ClusterSession::list_disks() {
   return EVAC_TRY(call_controller(ListDisksRequest{})).disks;
 }
 
+Result<std::vector<DiskSummary>> ClusterSession::list_flash_devices() {
+  auto disks = EVAC_TRY(call_controller(ListDisksRequest{.includes_log_devices = true})).disks;
+  std::erase_if(disks, [](const DiskSummary& disk) { return !disk.record.is_log_device; });
+  return disks;
+}
+
 Result<std::vector<DiskSummary>> ClusterSession::find_disks(const std::vector<std::string>& ids,
-                                                            const ListDisksRequest& request) {
+                                                            ListDisksRequest request) {
+  request.includes_log_devices = true;
   const std::vector<DiskSummary> all_disks = EVAC_TRY(call_controller(request)).disks;
   std::vector<DiskSummary> disks;
   std::set<DiskId> seen_ids;

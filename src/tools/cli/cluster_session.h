@@ -37,9 +37,10 @@ class ClusterSession {
   /// Returns the cause and the remedy if the status reports a lost or rolled back map.
   std::optional<std::string> describe_map_loss(Duration timeout = 10s);
   Result<std::vector<DiskSummary>> list_disks();
-  /// Returns the named disks in the given order, without repetitions.
+  Result<std::vector<DiskSummary>> list_flash_devices();
+  /// Returns the named disks and flash devices in the given order, without repetitions.
   Result<std::vector<DiskSummary>> find_disks(const std::vector<std::string>& ids,
-                                              const ListDisksRequest& request = {});
+                                              ListDisksRequest request = {});
 
   const ClientConfig& get_config() const { return config_; }
   EventLoop& get_loop() { return loop_; }

@@ -43,7 +43,8 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
   auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
   if (!contains_disk_path(config.first_shard.disks, path)) {
     EVAC_CO_TRY(co_await EventLoop::get_current().run_blocking(
-        std::bind_front(record_added_disk, config.data_directory, store->get_uuid(), path)));
+        std::bind_front(record_added_disk, config.data_directory, store->get_uuid(), path,
+                        store->get_superblock().is_log_device())));
   }
   co_return store;
 }

@@ -29,9 +29,11 @@ Result<void> inject_faults(Invocation& invocation, ClusterSession& session,
                            const SimOptions& options) {
   std::vector<Task<Result<void>>> injections;
   Json changed_ids = Json::array();
-  for (const DiskSummary& disk :
-       EVAC_TRY(options.disk_ids.empty() ? session.list_disks()
-                                         : session.find_disks(options.disk_ids))) {
+  const std::vector<DiskSummary> disks =
+      options.disk_ids.empty()
+          ? EVAC_TRY(session.call_controller(ListDisksRequest{.includes_log_devices = true})).disks
+          : EVAC_TRY(session.find_disks(options.disk_ids));
+  for (const DiskSummary& disk : disks) {
     injections.push_back(inject_disk_faults(session, disk.record, options.faults));
     changed_ids.push_back(fmt::format("{}", disk.record.id));
   }

@@ -243,6 +243,10 @@ std::string ClusterLayout::format_storage_keys(const LocalProcess& process) cons
                         quote_toml(format_exact_size(options_.disk_size)),
                         1 + disk_index++ % kFirmwareBatchCount);
   }
+  if (options_.flash_size > 0) {
+    text += fmt::format("\n[[flash]]\npath = \"flash.img\"\nsize = {}\n",
+                        quote_toml(format_exact_size(options_.flash_size)));
+  }
   return text;
 }
 

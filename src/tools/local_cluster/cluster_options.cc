@@ -37,6 +37,10 @@ ClusterOptionField make_flag_field(std::string key, std::string description,
                     [](bool value) { return value ? "true" : "false"; });
 }
 
+Result<uint64_t> parse_flash_size(std::string_view text) {
+  return parse_size(text) == 0 ? 0 : parse_disk_size(text);
+}
+
 }  // namespace
 
 std::string ClusterOptionField::get_option_name() const {
@@ -58,6 +62,8 @@ std::span<const ClusterOptionField> get_cluster_option_fields() {
                  parse_disk_size, format_exact_size),
       make_field("disk_model", "none|ssd|hdd|nearline", "Service time added to the file I/O",
                  &Options::disk_model, parse_disk_model, get_model_name),
+      make_field("flash_size", "SIZE", "Give each server a flash device for its write log",
+                 &Options::flash_size, parse_flash_size, format_exact_size),
       make_field("extent_size", "SIZE", "Unit of placement: a power of two from 64KiB",
                  &Options::extent_size, parse_extent_size, format_exact_size),
       make_integer_field("gateways", "N", "NBD gateways", &Options::gateway_count, 0,

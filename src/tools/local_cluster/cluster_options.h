@@ -18,6 +18,8 @@ struct ClusterOptions {
   uint32_t rack_count = 0;
   uint64_t disk_size = 512 * kMiB;
   DiskModel disk_model = DiskModel::none;
+  /// Of each server's flash device; 0 for none.
+  uint64_t flash_size = 0;
   uint64_t extent_size = 4 * kMiB;
   uint32_t gateway_count = 2;
   uint32_t etcd_member_count = kSmallEtcdMemberCount;

@@ -169,13 +169,16 @@ Result<void> wait_until_serving(ClusterSession& session, const ClusterLayout& la
 }
 
 Result<void> check_new_disks(ClusterSession& session, const ClusterLayout& layout) {
-  const std::vector<DiskSummary> disks = EVAC_TRY(session.list_disks());
+  const std::vector<DiskSummary> disks =
+      EVAC_TRY(session.call_controller(ListDisksRequest{.includes_log_devices = true})).disks;
+  const ClusterOptions& options = layout.get_options();
+  const uint32_t expected_count = options.disks_per_server + (options.flash_size > 0 ? 1 : 0);
   for (const LocalProcess& process : layout.get_processes()) {
     const auto disk_count = std::ranges::count_if(
         disks, [&](const DiskSummary& disk) { return disk.record.server == process.name; });
-    if (process.role != "storage" || disk_count >= layout.get_options().disks_per_server) continue;
+    if (process.role != "storage" || disk_count >= expected_count) continue;
     return make_error(ErrorCode::io_error, "{} opened {} of its {} disks; {}", process.name,
-                      disk_count, layout.get_options().disks_per_server, format_log_tail(process));
+                      disk_count, expected_count, format_log_tail(process));
   }
   return {};
 }
