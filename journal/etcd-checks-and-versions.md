@@ -10,4 +10,6 @@
 
 **Cost.** The alarm stops reads too, where a diverged member used to serve a wrong map. Each check hashes every member's database; that time was not measured.
 
+**False alarms.** Five members with a check every 100 ms and a compaction every second raised none in 100 s, with 18 restarts of one, two or all members under commits.
+
 **Test.** `DivergedMemberRaisesTheAlarmAndIsReplaced` changes a byte in a running member's database. `PassesTheFlagsOfTheInstalledVersion` has the minimum.

@@ -48,3 +48,5 @@ shows the rollback, and neither history is freed.
 expected failure. `spec/confirmation.pml` checks the rule for every write set and every set of silent servers.
 
 A cluster below 50 servers now waits after a power loss if three servers in several racks stay down. `evac status` names them.
+
+Each of the seven C++ tests fails with one of five planted bugs: a tolerance of 50%, no exempt rack, no lower bound, a stored leader that confirms, and an unconfirmed leader that stays.
