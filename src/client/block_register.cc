@@ -73,11 +73,15 @@ Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number
   operation.weight = range.count_blocks();
   const DiskId prefetching_disk =
       read_ahead_.find_prefetching_disk(operation.extent.index, operation.index);
+  bool lacks_quorum = false;
   const auto attempt_read = [&](ReplicaRound& round) -> Task<Result<ReadAttempt::Contents>> {
     ReadAttempt attempt(round, context_.selector, view, operation.index, range,
                         operation.sequence_number <= last_doubtful_sequence_number_);
+    // The retries of a waiting extent would otherwise saturate the disk of its last copy.
+    if (lacks_quorum) attempt.defer_content();
     auto result = co_await attempt.run(destination, prefetching_disk,
                                        [&] { return retrier_.supervise_read(operation, round); });
+    lacks_quorum = !attempt.has_floor() && !round.get_redirect();
     operation.failed_members = round.get_pending_disks();
     if (attempt.has_doubtful_block()) {
       last_doubtful_sequence_number_ = last_sequence_number_ + kOperationsAfterDoubtfulRead;

@@ -30,7 +30,9 @@ Task<Result<ReadAttempt::Contents>> ReadAttempt::run(std::span<std::byte> destin
   const int64_t time_factor = get_range_time_factor(blocks_.size());
   const auto get_hedge_delay = [&] { return time_factor * selector_.get_hedge_delay(); };
   // Only this request gets `destination`, so that no other response can overwrite checked data.
-  if (!is_prefetched && selector_.can_tie(ranking_[0])) {
+  if (is_content_deferred_) {
+    request_range(ranking_[0], true);
+  } else if (!is_prefetched && selector_.can_tie(ranking_[0])) {
     tie_.emplace(selector_.get_directory(), selector_.get_tie_stagger());
     request_tied_content(ranking_[0], destination);
   } else {
@@ -139,8 +141,9 @@ Error ReadAttempt::describe_failure() const {
 void ReadAttempt::continue_attempt(bool is_overdue) {
   const bool is_idle = round_.get_pending_disks().empty();
   if (is_idle || is_overdue || !round_.get_failures().empty()) request_remaining_versions();
-  const bool needs_content = std::ranges::any_of(blocks_, [](const BlockRead& block) {
-    return !block.has_usable_content() && (!block.content || block.floor);
+  const bool needs_content = std::ranges::any_of(blocks_, [&](const BlockRead& block) {
+    return !block.has_usable_content() &&
+           (block.floor || (!block.content && !is_content_deferred_));
   });
   // While no replica has answered, a second copy of the data would only load the client's link.
   const bool is_hedging = is_overdue && has_answer_;

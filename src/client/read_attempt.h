@@ -33,6 +33,9 @@ class ReadAttempt {
                              const Supervisor& supervise);
   /// True if the attempt has found a version that `view` does not know to be saved.
   bool has_doubtful_block() const { return has_doubtful_block_; }
+  /// Call it before `run` to request no data until two verified members have responded.
+  void defer_content() { is_content_deferred_ = true; }
+  bool has_floor() const { return blocks_.front().floor.has_value(); }
 
  private:
   struct BlockRead {
@@ -83,6 +86,7 @@ class ReadAttempt {
   ReadDetail detail_;
   bool has_doubtful_block_ = false;
   bool is_abandoned_ = false;
+  bool is_content_deferred_ = false;
   std::optional<ReadTie> tie_;
 };
 

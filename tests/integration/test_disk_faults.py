@@ -247,6 +247,11 @@ def test_swapped_disks_are_recognised_or_refused_but_never_reformatted(cluster, 
         for paths in groups:
             rotate_files(paths[::-1])
     cluster.start_all()
+    if between == "servers" and result.returncode == 0:
+        # Without serial numbers, all three disks of each extent can be old clones.
+        assert cluster.get_status()["min_copies"] == 0
+        assert "salvaged_disk" in [check["code"] for check in cluster.get_status()["checks"]]
+        cluster.run("disk", "accept-salvage", *disk_ids)
     assert_contents(cluster.connect("volume"), contents)
     assert set(cluster.list_disk_ids()) == disk_ids
     assert_three_copies(cluster)

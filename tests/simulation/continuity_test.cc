@@ -77,6 +77,21 @@ TEST_F(ContinuityTest, ServesAndRepairsAfterRestartsBesideDeadServer) {
   });
 }
 
+TEST_F(ContinuityTest, ServesAfterEachRestartOfEitherMemberBesideDeadServer) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kLatestValue));
+    get_server(entry.current[1]).stop_process(StopKind::power_loss);
+    for (const size_t index : {0, 2, 0}) {
+      co_await restart_server(client, entry.current[index]);
+      EVAC_CO_TRY(co_await expect_latest_value(client));
+    }
+    EVAC_CO_TRY(co_await client.get_controllers().call(UpdateSettingsRequest{.grace_period = 1s}));
+    co_await wait_until_replaced(entry.current[1]);
+    co_return co_await expect_latest_value(client);
+  });
+}
+
 TEST_F(ContinuityTest, IsVerifiedAfterRestartsOfAnUnverifiedTargetOfAnotherExtent) {
   run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
     database.set_conditions({.read_only_key = make_page_key(extent)});

@@ -90,18 +90,27 @@ TEST_F(DiscardedWriteTest, UndecidedWriteThatADrainHasCopiedStaysOnceItIsRead) {
   });
 }
 
-TEST_F(DiscardedWriteTest, RestartedNewMemberWithTheOnlyCopyOfAFencedWriteChangesNoRead) {
+/// The parameter tells whether a read decides the block before the restart.
+class FencedWriteOfNewMemberTest : public DiscardedWriteTest,
+                                   public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, FencedWriteOfNewMemberTest, testing::Bool());
+
+TEST_P(FencedWriteOfNewMemberTest, RestartOfItsOnlyHolderChangesNoRead) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await drain_disk(gateway, entry.current[0]));
     entry = *map.find_entry(extent);
     std::ranges::swap(entry.current[0], *std::ranges::find(entry.current, entry.joins.at(0).disk));
     EVAC_CO_TRY(co_await abandon_write(gateway));
     co_await fence_volume(other);
-    const Connection reader = co_await connect(other, "b", true);
-    const int value = co_await read_block(reader);
+    std::optional<int> value;
+    if (GetParam()) value = co_await read_block(co_await connect(other, "b", true));
     co_await restart_server(other, entry.current[0]);
     get_server(entry.current[1]).stop_process(StopKind::kill);
-    co_await expect_reads(co_await connect(other, "b", true), value);
+    const Connection reader = co_await connect(other, "b", true);
+    if (!value) value = co_await read_block(reader);
+    EXPECT_TRUE(value == kAcknowledgedValue || value == kAbandonedValue) << *value;
+    co_await expect_reads(reader, *value);
     co_return {};
   });
 }

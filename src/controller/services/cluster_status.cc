@@ -53,14 +53,14 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
   ExtentBitmap visited;
   ExtentBitmap failing;
   ExtentBitmap at_risk;
-  AwaitedDisks awaited_disks;
+  AwaitedDisks awaited_disks(fleet);
   const auto count_degraded = [&](ExtentId extent) {
     if (visited.insert_extent(extent) == 0) return;
     const ExtentEntry* entry = state.find_entry(extent);
     if (entry == nullptr) return;
     const uint32_t copy_count = count_copies(fleet, extent, *entry);
     status.min_copies = std::min(status.min_copies, copy_count);
-    if (copy_count < kMajority) awaited_disks.add_extent(fleet, extent, *entry);
+    if (copy_count < kMajority) awaited_disks.add_extent(extent, *entry);
     if (copy_count < kReplicaCount && !Placement(fleet, state).has_shared_server(entry->current)) {
       ++status.extents_degraded;
     }
@@ -88,7 +88,7 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
     }
     if (slicer.add_steps(step_count)) co_await yield_round();
   }
-  awaited_disks.add_check(fleet, status.checks);
+  awaited_disks.add_check(state, status.checks);
 }
 
 /// True if this controller and a live leader each miss a disk that the other hears, as in a partial

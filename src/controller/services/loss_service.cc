@@ -145,7 +145,8 @@ void check_lost_extents(const MapState& state, std::vector<HealthCheck>& checks)
   }
   if (volume_names.empty()) return;
   checks.push_back({"lost_extents", CheckSeverity::critical,
-                    fmt::format("These volumes have extents whose disks have all failed: {}",
+                    fmt::format("These volumes have extents whose disks have all failed, or the "
+                                "only two that served their latest reads: {}",
                                 fmt::join(volume_names, " ")),
                     "Return one of the disks to a server. If they are destroyed, `evac volume "
                     "accept-loss NAME` lists the ranges to restore and makes them writable."});

@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "base/log.h"
+#include "protocol/table_set.h"
 #include "server/copy/former_copies.h"
 #include "server/copy/synchronizer.h"
 #include "server/replica/full_replica_eviction.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kMaintainedExtentsInParallel = 16;
 constexpr Duration kFirstMaintenanceRetryDelay = 20ms;
 constexpr Duration kMaximumMaintenanceRetryDelay = 500ms;
+constexpr Duration kReadQuorumTimeout = 50ms;
 /// A prefetch, or a read whose caller has gone, marks a block as corrupt without a notification.
 constexpr Duration kDamagePollInterval = 5s;
 
@@ -66,12 +68,34 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
   }
 }
 
-Task<void> verify_expedited_replica(ShardState& shard, HostedDisk& disk, ExtentId extent) {
-  if (disk.unverified_extents.contains(extent)) {
-    if (!co_await synchronize_replica(shard, disk, disk.replicas.at(extent), IoPriority::critical,
-                                      DiskId::none, TimePoint::max())) {
-      co_await sleep_for(kHeartbeatInterval);
+/// Returns true if two verified members of `current` respond in time, so that no read of the extent
+/// waits for the verification of `replica`.
+Task<bool> query_read_quorum(ShardState& shard, const Replica& replica) {
+  const ObservedEntry observed{replica.entry,
+                               std::max(shard.view.get_revision(), replica.offer_revision)};
+  const ReplicaSet& current = observed.entry.current;
+  TableSet tables;
+  ReplicaRound round(shard.directory, replica.extent, observed);
+  tables.request_tables(round, {current.begin(), current.end()}, {.is_estimate = true});
+  const TimePoint deadline = get_now() + kReadQuorumTimeout;
+  while (!tables.get_quorum(observed.entry).get_read_floor()) {
+    if (round.get_pending_disks().empty() || !co_await round.wait_for_progress(deadline)) {
+      co_return false;
     }
+  }
+  co_return true;
+}
+
+/// Only a verification for which reads wait may preempt the clients of other extents.
+Task<void> verify_expedited_replica(ShardState& shard, HostedDisk& disk, ExtentId extent) {
+  const auto is_unverified = [&] { return disk.unverified_extents.contains(extent); };
+  const bool has_read_quorum =
+      is_unverified() && co_await query_read_quorum(shard, *disk.replicas.at(extent));
+  if (is_unverified() &&
+      (has_read_quorum ||
+       !co_await synchronize_replica(shard, disk, disk.replicas.at(extent), IoPriority::critical,
+                                     DiskId::none, TimePoint::max()))) {
+    co_await sleep_for(kHeartbeatInterval);
   }
   disk.expedited_extents.erase(extent);
 }

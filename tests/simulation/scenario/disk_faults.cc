@@ -8,6 +8,16 @@ namespace {
 
 constexpr Duration kDiskPollInterval = 250ms;
 
+bool has_lost_short_set(const MapState& map) {
+  const auto is_lost_short_set = [&](const DiskList& disks) {
+    return disks.size() < kReplicaCount &&
+           std::ranges::all_of(disks, [&](DiskId disk) { return map.find_disk(disk)->is_lost(); });
+  };
+  return std::ranges::any_of(map.get_moving_extents(), [&](ExtentId extent) {
+    return std::ranges::any_of(map.find_entry(extent)->get_saving_sets(), is_lost_short_set);
+  });
+}
+
 }  // namespace
 
 Task<void> DiskFaults::kill_disk() { return kill_targets(draw_targets(1)); }
@@ -147,8 +157,16 @@ Task<void> DiskFaults::kill_targets(std::vector<Target> targets) {
     record_data_loss(target);
     testbed_.cluster.inject_faults(*target.slot, {.fail = true});
   }
+  for (const Target& target : targets) co_await wait_until_recorded(target, true);
+  // The extent of such a set waits for one of its disks, or for an operator to accept a loss.
+  if (has_lost_short_set(testbed_.map)) {
+    const Target returning = targets.back();
+    targets.pop_back();
+    co_await process_faults_.sleep_for_fault();
+    log_message(LogLevel::debug, "returning {} for a short set", returning.record.id);
+    co_await restart_server(returning, [&] { returning.slot->faults.is_dead = false; });
+  }
   for (const Target& target : targets) {
-    co_await wait_until_recorded(target, true);
     if (simulator_.get_random().draw_bool(0.5)) continue;
     co_await process_faults_.sleep_for_fault();
     log_message(LogLevel::debug, "replacing {}", target.record.id);
