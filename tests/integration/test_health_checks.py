@@ -207,7 +207,8 @@ def test_waiting_requests_count_in_the_p99_and_become_a_check(start_cluster):
     handle = cluster.connect("stalled")
     cluster.pause_processes("storage-0", "storage-1")
     cookie = handle.aio_pread(nbd.Buffer(BLOCK_SIZE), 0)
-    checks = wait_for_problems(cluster, missing_copies="critical", stalled_clients="degraded")
+    checks = wait_for_problems(cluster, missing_copies="critical", awaited_disks="critical",
+                               stalled_clients="degraded")
     assert re.match("1 requests .* the volumes stalled$", checks["stalled_clients"]["message"])
     status = cluster.get_status()
     assert status["read_p99_seconds"] >= 10 and status["waiting_request_count"] == 1

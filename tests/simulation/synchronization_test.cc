@@ -59,28 +59,6 @@ class SynchronizationTest : public ScriptedExtentTest {
   }
 };
 
-TEST_F(SynchronizationTest, KeepsReturnedWriteAcrossRollbackBesideOutage) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_saved_block(client));
-    const DiskId rolled_back = entry.current[0];
-    const DiskId offline = entry.current[1];
-    const MemoryDisk old_image = get_image(rolled_back);
-    for (const DiskId disk : {rolled_back, offline}) {
-      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kUnsavedValue, 2));
-    }
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kUnsavedValue);
-    get_server(offline).stop_process(StopKind::kill);
-    co_await restart_server(client, rolled_back, old_image);
-    co_await sleep_for(kLongOutage);
-    EXPECT_EQ(map.find_disk(offline)->presence, DiskPresence::offline);
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kUnsavedValue);
-
-    get_server(offline).start_process();
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kUnsavedValue);
-    co_return {};
-  });
-}
-
 TEST_F(SynchronizationTest, ServesSavedWriteAfterRollbackOnceOfflineMemberIsFailed) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_saved_block(client));

@@ -86,6 +86,26 @@ TEST_F(WitnessTest, RepairsASecondLossBesideAnOfflineMemberAndKeepsWhatWasRead) 
   });
 }
 
+TEST_F(WitnessTest, KeepsWhatWasReadAcrossARollbackBesideAnOutage) {
+  run_after_write([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto [rolled_back, offline, third] = entry.current;
+    const MemoryDisk old_image = get_image(rolled_back);
+    for (const DiskId disk : {rolled_back, offline}) {
+      EVAC_CO_TRY(co_await write_block(client, disk, get_generation(), kSecondValue, 2));
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_block()), kSecondValue);
+    get_server(offline).stop_process(StopKind::kill);
+    co_await restart_server(client, rolled_back, old_image);
+    co_await sleep_for(30s);
+    EXPECT_EQ(map.find_disk(offline)->presence, DiskPresence::offline);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_block()), kSecondValue);
+
+    get_server(offline).start_process();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_block()), kSecondValue);
+    co_return {};
+  });
+}
+
 TEST_F(WitnessTest, RestartedSurvivorWaitsForTheOfflineMember) {
   run_after_write([&](VolumeClient& client) -> Task<Result<void>> {
     const auto [offline, failed, survivor] = entry.current;
