@@ -75,4 +75,15 @@ replica, which a fourth rollback defeats. The same argument covers two rollbacks
 Three call sites dropped an extent. Now `HostedDisk::free_copy` does, with a `FreeingProof` that only the disk's mirror of the map creates. That change found one
 path without a proof: a replica that an offer had created was freed when a snapshot omitted it.
 
-Seed 44 did not recover after both disks of a short set had changed servers. Such a set now needs no witness if both respond, and the omitted member is neither salvaged nor a possible clone.
+## What the random simulation found
+
+| Seed | Symptom | Cause and decision |
+|---|---|---|
+| 44 | No recovery | Both disks of a short set had changed servers, so neither was a witness. A short set acknowledges no write, so its two answers now suffice. Spin (`RELOCATED_DISKS`) shows that one old clone loses nothing, and two lose only an unacknowledged write that was read. |
+| 529, 20000661, 20003711, 20005753 | No recovery | The simulation killed both disks of a short set, which is the intended wait of the table above. Running `accept-loss` there would have needed an exemption in the linearizability check, so one of the disks returns instead. |
+
+## A search that lost its counterexample
+
+`ROLLBACKS=1 FAILURES=2 DISK_COUNT=5` must show that a rollback beside two failed members loses a write. With the witness rules it found nothing in 25 million states.
+The counterexample still existed. The search is depth-first and tries faults first, and witnesses let many more repairs proceed after failures that precede every write, so
+it never left those subtrees. Naming the failing disks did not help (8 million states). Permitting failures only after an acknowledgement, and the move only after all faults, finds it in 1.0 million.

@@ -14,7 +14,6 @@ These commits and their predecessors are ancestors through merges that take none
 | f8ed47a0 | The role table, README rows and read-stability tests for the read rules; untested |
 | 11c015c4 | A fix of `test_cluster_images.py`; untested |
 | b0f49d72 | The latest form of the reserved versions |
-| 55e4c62e | Synchronization without ballots, the join on servers, the replica's trust state |
 | bd55d875 | `BlockStore` divided by job; random volume ids in the random simulation |
 
 ## Measured on 1d6809e6
@@ -24,8 +23,6 @@ These commits and their predecessors are ancestors through merges that take none
   `test_forged_writes.py`, `test_cluster_images.py` and `test_upgrade.py`.
 - `BoundsReadStallsOfADeepQueueOnOneExtent` takes 271 to 302 ms with the read rules. Its limit of 100 ms became an expected failure
   there, and other tests were weakened too. Restore them, and fix the product.
-- The Spin search `ROLLBACKS=1 FAILURES=2 DISK_COUNT=5 TARGET_1=ADE` ended near the quick tier's memory limit without its
-  expected counterexample. It moved to the deep tier, which found none in 25 million states either.
 
 ## Open points of those changes
 
@@ -35,8 +32,6 @@ These commits and their predecessors are ancestors through merges that take none
 - The cutover's comparison, the confirmation of a restored map and the revocation bounds have no Spin model.
 - The unencrypted map became a stated limit, although encryption would protect dedicated etcd machines.
 - With range trims, `nbdinfo --map` of a trimmed shared volume of 1 TiB takes 20.7 instead of 0.6 s (one run, `-Oz`, under load).
-- The new synchronization had 27 failed scripted tests and one untraced crash on an older base. About 30 planted bugs and most docs
-  need updates. Its fix of seed 44, a short set without a witness, is not modelled. The deep search `RESTARTS=1 BALLOTS=2` needs a rerun.
 
 ## Open points of the product
 

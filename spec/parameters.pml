@@ -138,7 +138,7 @@ mtype:rule = {
   refetch_recounts_holders,
   query_all_write_set, query_waits_for_fenced_writes,
   expired_write_unacknowledged, query_waits_for_expired_writes,
-  offer_above_view, offer_no_cutover, offer_keeps_majority,
+  offer_above_view, offer_has_generation, offer_no_cutover, offer_keeps_majority,
   synchronize_all_next, cutover_same_epoch, retain_former_next,
   quorum_two_answers, quorum_verified_only, absence_is_recorded, copy_if_newer, copy_floor,
   unreadable_all_members, unreadable_all_copy_sets, lost_keeps_version, read_error_defers_loss,

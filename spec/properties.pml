@@ -3,7 +3,7 @@
 mtype:property = {
   all_properties,
   copy_count, no_stale_read, no_inversion, write_order, abandoned_write, no_lost_update,
-  no_late_write, whole_block, intact_copy
+  no_late_write, whole_block, intact_copy, fenced_epoch
 };
 
 #define IS_CHECKED(name) (PROPERTY == name || PROPERTY == all_properties)
@@ -20,7 +20,7 @@ byte corruption_count;
 #define TRACKS_READS (IS_CHECKED(no_inversion) || (IS_CHECKED(write_order) && WRITE_COUNT > 1))
 #define CHECKS_READS \
   (IS_CHECKED(no_stale_read) || IS_CHECKED(no_inversion) || IS_CHECKED(no_lost_update) || \
-   IS_CHECKED(whole_block))
+   IS_CHECKED(whole_block) || IS_CHECKED(fenced_epoch))
 
 inline record_operation_start(r) {
   rounds[r].acknowledged_at_start = acknowledged_version;
@@ -41,6 +41,7 @@ inline check_read(r) {
 }
 
 inline check_write(r) {
+  CHECK(fenced_epoch, rounds[r].generation >= entry[rounds[r].epoch].generation);
   CHECK(write_order, rounds[r].version > rounds[r].acknowledged_at_start &&
                      rounds[r].version > rounds[r].returned_at_start);
   /* With one client, write 0 has ended, possibly unacknowledged, before write 1 starts. */

@@ -125,7 +125,9 @@ inline free_extent(d, E) {
               SELECT_DISKS(stored_version, == issued_version[w]) != 0 -> \
        admit_request(d, E, 0); store_version(d, issued_version[w], true) }
 
-/* An offer brings the entry without the volume's generation. */
+/* The two other rules matter only without this one, so their searches remove it too. */
+#define OFFER_HAS_GENERATION \
+  (HAS_RULE(offer_has_generation) && HAS_RULE(offer_no_cutover) && HAS_RULE(offer_keeps_majority))
 #define CAN_ACCEPT_OFFER(d, E) \
   (OFFERS && (E) <= map_epoch && IS_SERVED(d) && CONTAINS(ACTIVE_MEMBERS(E), d) && \
    (CONTAINS(MEMBERS(view_epoch[d]), d) \
@@ -147,6 +149,8 @@ end:
   :: d_step { CAN_ACCEPT_OFFER(DISK, EPOCH) ->
        REPORT_REACHED(true, accepted_offer);
        REPORT_REACHED(CONTAINS(entry[EPOCH].current & ~ABC, DISK), offered_cutover);
+       WHEN(OFFER_HAS_GENERATION,
+            known_generation[DISK] = MAX(known_generation[DISK], entry[EPOCH].generation));
        view_epoch[DISK] = EPOCH; offered_disks = offered_disks | BIT(DISK) }
   od
 #undef EPOCH

@@ -26,7 +26,7 @@ Task<void> ExtentCache::run_lookup(LookupKey key, Request request) {
   if (!response) co_return;
   context_.directory.add_locations(response->disks);
   for (uint32_t index = key.first; ExtentEntry & entry : response->entries) {
-    store_entry(index++, {std::move(entry), response->revision});
+    store_entry(index++, {std::move(entry), response->revision}, response->generation);
   }
 }
 
@@ -77,7 +77,8 @@ Task<Result<void>> ExtentCache::replace_replica(ReplaceReplicaRequest request) {
   return share_lookup({request.extent.index, request.disk}, request);
 }
 
-void ExtentCache::store_entry(uint32_t index, ObservedEntry observed) {
+void ExtentCache::store_entry(uint32_t index, ObservedEntry observed, Generation generation) {
+  generation_ = std::max(generation_, generation);
   Entry& cached = entries_[index];
   if (!cached || cached->revision < observed.revision) {
     cached = std::make_shared<const ObservedEntry>(std::move(observed));

@@ -26,8 +26,11 @@ class ExtentCache {
   Task<Result<void>> refresh_entry(uint32_t index, Revision minimum_revision = Revision::none);
   /// Asks for a write set without `request.disk`, and caches the resulting entry.
   Task<Result<void>> replace_replica(ReplaceReplicaRequest request);
-  /// Keeps whichever of `observed` and the cached entry is newer.
-  void store_entry(uint32_t index, ObservedEntry observed);
+  /// Keeps whichever of `observed` and the cached entry is newer. `generation` is at least the
+  /// volume's at the revision of `observed`.
+  void store_entry(uint32_t index, ObservedEntry observed, Generation generation);
+  /// Returns a generation that is at least the volume's at the revision of each cached entry.
+  Generation get_generation() const { return generation_; }
 
  private:
   struct Lookup {
@@ -46,6 +49,7 @@ class ExtentCache {
   VolumeId volume_;
   /// The revision at which the volume had all of its known extents.
   Revision volume_revision_ = Revision::none;
+  Generation generation_ = Generation::none;
   boost::unordered_flat_map<uint32_t, Entry> entries_;
   std::map<LookupKey, std::shared_ptr<Lookup>> lookups_;
   TaskScope tasks_;

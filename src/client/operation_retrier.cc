@@ -148,7 +148,8 @@ Task<Result<void>> OperationRetrier::prepare_retry(BlockOperation& operation,
                                                    FailedRound failed, Error error) {
   if (failed.final_error) co_return std::unexpected(*std::move(failed.final_error));
   if (!failed.lagging_disks.empty() && operation.offered_epoch != observed.entry.epoch &&
-      co_await offer_entry(context_.directory, operation.extent, observed, failed.lagging_disks)) {
+      co_await offer_entry(context_.directory, operation.extent, observed, cache_.get_generation(),
+                           failed.lagging_disks)) {
     operation.offered_epoch = observed.entry.epoch;
     co_return {};
   }
@@ -159,7 +160,8 @@ void OperationRetrier::follow_redirect(uint32_t extent_index,
                                        const std::optional<ReplicaStatus>& redirect) {
   if (!redirect || !redirect->newer_entry) return;
   context_.directory.add_unknown_locations(redirect->locations);
-  cache_.store_entry(extent_index, {*redirect->newer_entry, redirect->map_revision});
+  cache_.store_entry(extent_index, {*redirect->newer_entry, redirect->map_revision},
+                     redirect->generation);
 }
 
 /// Obtains a newer entry or waits before the next attempt. An error ends the operation.

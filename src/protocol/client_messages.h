@@ -55,6 +55,8 @@ struct LookupExtentsRequest {
     /// Consecutive entries from `first`; fewer than `count` at the end of the volume.
     std::vector<ExtentEntry> entries;
     std::vector<DiskLocation> disks;
+    /// The volume's generation at `revision`.
+    Generation generation = Generation::none;
   };
 
   ExtentId first;

@@ -49,9 +49,9 @@ Error ReplicaRound::describe_failure() const {
 }
 
 Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const ObservedEntry& observed,
-                       DiskList disks) {
+                       Generation generation, DiskList disks) {
   bool is_accepted = false;
-  ReplicaRound round(directory, extent, observed);
+  ReplicaRound round(directory, extent, observed, generation);
   for (const DiskId disk : disks) {
     round.send(disk, OfferEntryRequest{.entry = observed.entry},
                [&](const auto&) { is_accepted = true; });

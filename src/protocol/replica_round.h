@@ -83,8 +83,9 @@ class ReplicaRound {
   TaskScope requests_;
 };
 
-/// Returns true if one of `disks`, which lag behind `observed`, has accepted it.
+/// Returns true if one of `disks`, which lag behind `observed`, has accepted it. `generation` is at
+/// least the volume's at the revision of `observed`.
 Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const ObservedEntry& observed,
-                       DiskList disks);
+                       Generation generation, DiskList disks);
 
 }  // namespace evac

@@ -13,6 +13,7 @@ from volume_data import assert_contents, assert_three_copies, create_filled_volu
 
 VOLUME_SIZE = 32 * MIB
 SERVICE_TIMEOUT = 30
+ALL_ROLES = ("etcd", "controller", "storage", "gateway")
 
 
 @pytest.fixture
@@ -27,9 +28,8 @@ def site(start_cluster, erase_runtime_files):
     writer.pwrite(bytes(contents[:BLOCK_SIZE]), 0)
     cluster.wait_until_healthy()
 
-    def cut_power(absent_servers):
-        names = [name for role in ("etcd", "controller", "storage", "gateway")
-                 for name in cluster.list_process_names(role)]
+    def cut_power(absent_servers, roles=ALL_ROLES):
+        names = [name for role in roles for name in cluster.list_process_names(role)]
         cluster.kill_processes(*names)
         erase_runtime_files()
         for name in names:
@@ -99,7 +99,8 @@ def test_only_extents_with_two_absent_members_wait(site, is_rack_absent):
         absent_servers |= list_rack_servers(cluster, min(absent_servers))
     waiting_extents = {extent for extent, (_, disks) in locations.items()
                        if sum(servers[disk] in absent_servers for disk in disks) >= 2}
-    cut_power(absent_servers)
+    # Below 50 servers, restarted controllers confirm no map without a rack and another server.
+    cut_power(absent_servers, ("storage", "gateway") if is_rack_absent else ALL_ROLES)
 
     check = wait_until(lambda: find_wait_check(cluster), "the check awaited_disks")
     assert check["message"].startswith(f"{len(waiting_extents)} extents")

@@ -81,6 +81,86 @@ TEST_F(ReplicaRulesTest, AcceptsOfferOfCutoverOnlyIfMajorityStays) {
   });
 }
 
+class OfferedGenerationTest : public ScriptedExtentTest {
+ protected:
+  /// Raises the generation, and then starts a move. No member of the returned write set learns of
+  /// either from the map.
+  Task<Result<ReplicaSet>> commit_fence_and_unseen_entry() {
+    const ReplicaSet write_set = {entry.current[1], entry.current[2], find_other_disk()};
+    for (const Machine& controller : cluster.get_controllers()) {
+      for (const DiskId disk : write_set) {
+        fabric.block_link(controller.get_host(), get_server(disk).get_host());
+      }
+    }
+    VolumeRecord volume = *map.find_volume(extent.volume);
+    volume.generation = Generation{std::to_underlying(database.get_revision()) + 1};
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(co_await store->commit(
+        {.changes = {encode_record(make_volume_key(extent.volume), volume)}}));
+    EVAC_CO_TRY(co_await commit_entry(entry.start_transition(write_set)));
+    co_return write_set;
+  }
+};
+
+TEST_F(OfferedGenerationTest, OfferOfALookedUpEntryFencesItsWriteSet) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto former_writer = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await former_writer->write(0, make_block(1)));
+    const Generation former_generation = map.find_volume(extent.volume)->generation;
+    const ReplicaSet write_set = EVAC_CO_TRY(co_await commit_fence_and_unseen_entry());
+    const auto lookup = EVAC_CO_TRY(co_await client.get_controllers().call(
+        LookupExtentsRequest{extent, 1, database.get_revision()}));
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+
+    const ExtentEntry& offered = lookup.entries.at(0);
+    for (const DiskId disk : write_set) {
+      RpcClient& shard = client.get_connections().get_client(map.find_disk(disk)->address);
+      EVAC_CO_TRY(co_await shard.call(OfferEntryRequest{
+          {disk, extent, offered.epoch, lookup.revision, lookup.generation}, offered}));
+      const auto response = co_await write_block(client, disk, former_generation, 3, 9);
+      EXPECT_TRUE(!response && response.error().code == ErrorCode::fenced);
+    }
+    co_return {};
+  });
+}
+
+TEST_F(OfferedGenerationTest, FormerWriterThatOffersARedirectGetsNoAcknowledgement) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const std::unique_ptr<Network> network = fabric.create_network("writer");
+    VolumeClient gateway(*network, {.controllers = cluster.get_controller_addresses()});
+    const auto former_writer = EVAC_CO_TRY(co_await gateway.open_volume("volume"));
+    EVAC_CO_TRY(co_await former_writer->write(0, make_block(1)));
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link(controller.get_host(), "writer");
+    }
+    const ReplicaSet write_set = EVAC_CO_TRY(co_await commit_fence_and_unseen_entry());
+    co_await sleep_for(100ms);
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+
+    // The leaving member redirects the writer, and is gone before it can refuse the write.
+    std::optional<Result<void>> result;
+    const auto write_value = [&]() -> Task<void> {
+      result = co_await run_with_timeout(30s, former_writer->write(0, make_block(2)));
+    };
+    TaskScope writes;
+    writes.spawn(write_value());
+    co_await sleep_for(100ms);
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    co_await writes.join();
+    EXPECT_FALSE(*result);
+    size_t accepted_count = 0;
+    for (const DiskId disk : write_set) {
+      accepted_count += EVAC_CO_TRY(co_await read_replica(client, disk)).status.is_stale ? 0 : 1;
+    }
+    EXPECT_GT(accepted_count, 0);
+    co_return {};
+  });
+}
+
 using StaleEntryTest = ScriptedExtentTest;
 
 TEST_F(StaleEntryTest, WritesWithoutControllersAfterDrainedServerHasStopped) {

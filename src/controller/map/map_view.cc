@@ -39,10 +39,9 @@ MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& cha
   for (const ExtentId start : changes.pages) pages.emplace_back(start, state.share_page(start));
   for (const VolumeId id : changes.volumes) {
     const VolumeRecord* volume = state.find_volume(id);
-    std::optional<std::string> name;
+    std::optional<Volume>& value = volumes.emplace_back(id, std::nullopt).second;
     // No certificate lists the empty name, so one for a reused name cannot reach a deleted volume.
-    if (volume != nullptr) name = volume->holds_name() ? volume->name : "";
-    volume_names.emplace_back(id, std::move(name));
+    if (volume != nullptr) value = {volume->holds_name() ? volume->name : "", volume->generation};
   }
   for (const DiskId id : changes.disk_records) {
     const DiskRecord& record = *state.find_disk(id);
@@ -54,7 +53,7 @@ void MapView::apply_update(const MapViewUpdate& update) {
   if (update.is_complete) {
     pages_.clear();
     pages_.reserve(update.pages.size());
-    volume_names_.clear();
+    volumes_.clear();
     disks_.clear();
   }
   for (const auto& [start, page] : update.pages) {
@@ -64,11 +63,11 @@ void MapView::apply_update(const MapViewUpdate& update) {
       pages_.erase(start);
     }
   }
-  for (const auto& [id, name] : update.volume_names) {
-    if (name) {
-      volume_names_[id] = *name;
+  for (const auto& [id, volume] : update.volumes) {
+    if (volume) {
+      volumes_[id] = *volume;
     } else {
-      volume_names_.erase(id);
+      volumes_.erase(id);
     }
   }
   for (const DiskLocation& location : update.disks) disks_[location.disk] = location;
@@ -93,8 +92,8 @@ bool MapView::is_fresh() const {
 }
 
 const std::string* MapView::find_volume_name(VolumeId id) const {
-  const auto found = volume_names_.find(id);
-  return found != volume_names_.end() ? &found->second : nullptr;
+  const auto found = volumes_.find(id);
+  return found != volumes_.end() ? &found->second.name : nullptr;
 }
 
 std::vector<DiskLocation> MapView::locate_disks(std::span<const DiskId> disks) const {
@@ -123,6 +122,9 @@ Result<LookupExtentsRequest::Response> MapView::collect_entries(ExtentId first,
   }
 
   LookupExtentsRequest::Response response{revision_};
+  if (const auto volume = volumes_.find(first.volume); volume != volumes_.end()) {
+    response.generation = volume->second.generation;
+  }
   count = std::min(count, LookupExtentsRequest::kMaximumCount);
   response.entries.reserve(count);
   boost::unordered_flat_set<DiskId> seen_disks(kReplicaCount * count);

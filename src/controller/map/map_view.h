@@ -8,15 +8,20 @@ namespace evac {
 
 /// What one revision changes in a MapView. Immutable once built, so threads share it.
 struct MapViewUpdate {
+  struct Volume {
+    std::string name;
+    Generation generation = Generation::none;
+  };
+
   MapViewUpdate(const MapState& state, const MapState::Changes& changes);
 
   Revision revision;
   /// The update lists the whole map, and replaces the view.
   bool is_complete;
   std::optional<ClusterRecord> cluster;
-  /// A null page, or an absent name, was deleted.
+  /// A null page, or an absent volume, was deleted.
   std::vector<std::pair<ExtentId, SharedPage>> pages;
-  std::vector<std::pair<VolumeId, std::optional<std::string>>> volume_names;
+  std::vector<std::pair<VolumeId, std::optional<Volume>>> volumes;
   std::vector<DiskLocation> disks;
 };
 
@@ -52,7 +57,7 @@ class MapView {
   TimePoint change_time_;
   std::optional<ClusterRecord> cluster_;
   boost::unordered_flat_map<ExtentId, SharedPage> pages_;
-  boost::unordered_flat_map<VolumeId, std::string> volume_names_;
+  boost::unordered_flat_map<VolumeId, MapViewUpdate::Volume> volumes_;
   boost::unordered_flat_map<DiskId, DiskLocation> disks_;
   Signal changed_;
 };

@@ -45,6 +45,7 @@ void AwaitedDisks::add_check(const MapState& state, std::vector<HealthCheck>& ch
     if (volume == nullptr) continue;
     extent_count += indices.size();
     std::vector<std::string> index_texts;
+    index_texts.reserve(indices.size());
     for (const uint32_t index : indices) index_texts.push_back(std::to_string(index));
     volume_texts.push_back(fmt::format("{} ({})", volume->name, summarize_names(index_texts)));
   }

@@ -38,10 +38,10 @@ std::vector<std::string> list_unfenced_servers(const ControllerState& controller
     const bool has_unfenced_set = std::ranges::any_of(
         entry.get_copy_sets(),
         [&](const ReplicaSet& disks) { return std::ranges::all_of(disks, is_unfenced); });
-    // A read needs only a majority of `current`, as does a write if a new write set is offered.
-    const bool can_form_set = servers.size() >= quorum_size &&
-                              std::ranges::count_if(entry.current, is_unfenced) >= int{kMajority};
-    return has_unfenced_set || can_form_set;
+    // Every later entry reaches its members with the generation, so it acknowledges no write.
+    const bool can_serve_read = quorum_size == kMajority && servers.size() >= kMajority &&
+                                std::ranges::count_if(entry.current, is_unfenced) >= int{kMajority};
+    return has_unfenced_set || can_serve_read;
   };
   for (const SharedPage& page : pages) {
     if (std::ranges::any_of(*page, can_acknowledge)) return {servers.begin(), servers.end()};

@@ -18,7 +18,9 @@ Task<void> request_replacement(const RequestTarget& target, ReplicaRound::Failur
   const ObservedEntry observed = target.observe_entry();
   const ErrorCode cause = failure.error.code;
   if (cause == ErrorCode::retry &&
-      co_await offer_entry(shard.directory, target.extent, observed, DiskList(1, failure.disk))) {
+      co_await offer_entry(shard.directory, target.extent, observed,
+                           shard.view.get_generation(target.extent.volume),
+                           DiskList(1, failure.disk))) {
     co_return;
   }
   const bool is_unreachable =

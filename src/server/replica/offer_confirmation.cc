@@ -41,6 +41,7 @@ Task<Result<OfferEntryRequest>> confirm_offer(ShardState& shard, OfferEntryReque
   }
   offer.entry = *confirmation->newer_entry;
   offer.header.map_revision = confirmation->map_revision;
+  offer.header.generation = confirmation->generation;
   co_return offer;
 }
 

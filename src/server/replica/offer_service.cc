@@ -39,8 +39,7 @@ Result<OfferEntryRequest::Response> OfferService::accept_offer(const OfferEntryR
     return make_error(ErrorCode::invalid_argument, "the entry does not name {} at epoch={}",
                       disk->id, header.epoch);
   }
-  // An offer lacks the volume's generation, so a former writer must still need a member that the
-  // latest writer's reads have fenced.
+  // A former writer must still need a member that the latest writer's reads have fenced.
   if (const auto found = disk->replicas.find(header.extent);
       found != disk->replicas.end() &&
       !share_majority(request.entry.current, found->second->entry.current)) {
@@ -51,6 +50,8 @@ Result<OfferEntryRequest::Response> OfferService::accept_offer(const OfferEntryR
     return make_error(ErrorCode::retry, "the rejoin of extent={} has to come from the map",
                       header.extent);
   }
+  // The fence of a former writer was confirmed without the write sets of later entries.
+  shard_.view.raise_generation(header.extent.volume, header.generation);
   disk->apply_offer(header.extent, request.entry, header.map_revision);
   return OfferEntryRequest::Response{};
 }

@@ -95,6 +95,7 @@ ReplicaStatus RequestTarget::make_status() const {
     status.map_revision = redirect->second.revision;
   }
   if (status.newer_entry) {
+    status.generation = shard->view.get_generation(extent.volume);
     status.locations = shard->directory.list_known_locations(status.newer_entry->get_members());
   }
   return status;
