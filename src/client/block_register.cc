@@ -3,6 +3,7 @@
 #include "client/range_request.h"
 #include "client/read_attempt.h"
 #include "client/resolution_request.h"
+#include "client/space_lease.h"
 
 namespace evac {
 namespace {
@@ -211,6 +212,9 @@ Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, Repli
   const ExtentEntry& entry = round.get_entry();
   Quorum quorum(entry);
   const DiskList recipients = retrier_.choose_recipients(operation, entry);
+  if (needs_space_lease(context_.directory, recipients, request.blocks)) {
+    EVAC_CO_TRY(co_await lease_space(retrier_, operation, round, recipients, request.blocks));
+  }
   for (const DiskId disk : recipients) {
     send_range_write(round, disk, request, [&, disk](const WriteBlockRequest::Response& response) {
       context_.selector.record_status(disk, response.status);

@@ -94,12 +94,13 @@ bool OperationRetrier::has_timed_out(const BlockOperation& operation) const {
 
 Error OperationRetrier::make_timeout_error(const BlockOperation& operation,
                                            const Error& cause) const {
-  const bool is_io_error = cause.code == ErrorCode::no_space || cause.code == ErrorCode::corrupt;
-  return {is_io_error ? ErrorCode::io_error : ErrorCode::timeout,
-          fmt::format("{} of block={} failed for io_timeout={:.3g}s: {}",
-                      operation.is_write ? "write" : "read",
-                      layout_.get_block_number({operation.extent.index, operation.index}),
-                      to_seconds(context_.io_timeout), cause.message)};
+  const ErrorCode code = cause.code == ErrorCode::no_space  ? ErrorCode::no_space
+                         : cause.code == ErrorCode::corrupt ? ErrorCode::io_error
+                                                            : ErrorCode::timeout;
+  return {code, fmt::format("{} of block={} failed for io_timeout={:.3g}s: {}",
+                            operation.is_write ? "write" : "read",
+                            layout_.get_block_number({operation.extent.index, operation.index}),
+                            to_seconds(context_.io_timeout), cause.message)};
 }
 
 Result<void> OperationRetrier::record_permit_wait(BlockOperation& operation,

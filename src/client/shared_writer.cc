@@ -1,6 +1,7 @@
 #include "client/shared_writer.h"
 
 #include "client/range_request.h"
+#include "client/space_lease.h"
 #include "client/write_outcome.h"
 
 namespace evac {
@@ -107,7 +108,11 @@ Task<Result<void>> SharedWriter::attempt_write(BlockOperation& operation, Replic
   OperationRetrier& retrier = blocks_.get_retrier();
   Quorum quorum(round.get_entry());
   DiskList refusing_disks;
-  for (const DiskId disk : retrier.choose_recipients(operation, round.get_entry())) {
+  const DiskList recipients = retrier.choose_recipients(operation, round.get_entry());
+  if (needs_space_lease(round.get_directory(), recipients, request.blocks)) {
+    EVAC_CO_TRY(co_await lease_space(retrier, operation, round, recipients, request.blocks));
+  }
+  for (const DiskId disk : recipients) {
     round.send(disk, request, [&, disk](const SharedWriteRequest::Response& response) {
       blocks_.get_selector().record_status(disk, response.status);
       if (response.result == fenced || response.result == overtaken) {

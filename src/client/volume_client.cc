@@ -276,6 +276,8 @@ ControllerClient& VolumeClient::get_controllers() {
 
 RpcClientPool& VolumeClient::get_connections() { return state_->context.connections; }
 
+DiskDirectory& VolumeClient::get_directory() { return state_->context.directory; }
+
 Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name,
                                                                 OpenOptions options) {
   // The session is the same with and without a UUID.

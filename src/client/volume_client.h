@@ -12,6 +12,8 @@
 
 namespace evac {
 
+class DiskDirectory;
+
 /// How long a session waits for controllers and replicas. No safety property depends on them.
 struct ClientSessionTimeouts {
   /// For each request of an open. An activation can take kReportLifetime.
@@ -81,6 +83,7 @@ class VolumeClient {
   /// For the requests of protocol/admin_messages.h and protocol/client_messages.h.
   ControllerClient& get_controllers();
   RpcClientPool& get_connections();
+  DiskDirectory& get_directory();
 
  private:
   struct State;

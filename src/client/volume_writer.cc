@@ -167,6 +167,7 @@ Task<Result<void>> VolumeWriter::write_patch(uint64_t block_number, BlockPatch p
                                              const WriteGate& gate) {
   if (gate) co_await gate();
   const uint32_t block_count = patch.count_blocks();
+  const bool is_trim = patch.data.empty();
   boost::container::small_vector<std::shared_ptr<Batch>, 1> batches;
   if (block_count == 1) {
     batches.push_back(join_batch(block_number, std::move(patch)));
@@ -178,6 +179,10 @@ Task<Result<void>> VolumeWriter::write_patch(uint64_t block_number, BlockPatch p
                                    {0, kBlockSize, get_block_data(patch.data, position)}));
     }
   }
+  const size_t part_count = batches.size();
+  for (size_t index = 0; index < part_count && is_trim; ++index) {
+    if (auto trims = batches[index]->trims) batches.push_back(std::move(trims));
+  }
   for (const std::shared_ptr<Batch>& batch : batches) ++batch->caller_count;
   // A caller that leaves early regards its write as ended, so no later read may precede it.
   const ScopeExit leave_batches([&] {
@@ -187,8 +192,12 @@ Task<Result<void>> VolumeWriter::write_patch(uint64_t block_number, BlockPatch p
     }
   });
   MultipartWrite write;
-  for (const TimePoint start_time = get_now(); const std::shared_ptr<Batch>& batch : batches) {
-    write.add_part(co_await wait_for_batch(*batch, start_time));
+  const TimePoint start_time = get_now();
+  for (const std::shared_ptr<Batch>& batch : batches | std::views::take(part_count)) {
+    Result<void> result = co_await wait_for_batch(*batch, start_time);
+    if (is_trim && batch->result && batch->trims)
+      result = co_await wait_for_batch(*batch->trims, start_time);
+    write.add_part(std::move(result));
   }
   co_return write.get_result();
 }
@@ -221,8 +230,17 @@ std::shared_ptr<VolumeWriter::Batch> VolumeWriter::join_batch(uint64_t block_num
   const auto [queue, is_idle] = queues_.try_emplace(block_number);
   std::shared_ptr<Batch>& batch = queue->second.next;
   if (!batch) batch = create_batch();
-  if (covers_block(patch)) batch->patches.clear();
-  batch->patches.push_back(std::move(patch));
+  const auto add_patch = [&](Batch& receiver) {
+    if (covers_block(patch)) receiver.patches.clear();
+    receiver.patches.push_back(patch);
+  };
+  add_patch(*batch);
+  if (patch.data.empty()) {
+    if (!batch->trims) batch->trims = create_batch();
+    add_patch(*batch->trims);
+  } else {
+    batch->has_data = true;
+  }
   if (is_idle) block_tasks_.spawn(run_batch(block_number));
   return batch;
 }
@@ -263,6 +281,14 @@ Task<void> VolumeWriter::run_batch(uint64_t first_block_number) {
     BlockQueue& queue = queues_.at(block_number);
     EVAC_CHECK(queue.running == batch);
     queue.running.reset();
+    if (batch->trims && batch->has_data && !result && result.error().code == ErrorCode::no_space) {
+      queue.running = batch->trims;
+      queue.running->first_ordered_connection =
+          std::min(queue.running->first_ordered_connection, batch->first_ordered_connection);
+      block_tasks_.spawn(run_batch(block_number));
+      continue;
+    }
+    if (batch->trims) batch->trims->result = result;
     if (!queue.next) {
       queues_.erase(block_number);
       continue;

@@ -62,6 +62,10 @@ class VolumeWriter {
     boost::container::small_vector<BlockPatch, 1> patches;
     /// Allocated with the first patch, so that the batch gets its permit before later requests.
     uint64_t sequence_number = 0;
+    /// The zero patches alone. It runs only if the batch has data too and gets ErrorCode::no_space,
+    /// and otherwise has the same result.
+    std::shared_ptr<Batch> trims;
+    bool has_data = false;
     size_t caller_count = 0;
     /// The reads of the connections from this number on wait for the batch.
     uint64_t first_ordered_connection = std::numeric_limits<uint64_t>::max();

@@ -140,6 +140,8 @@ struct DiskRecord {
   Revision score_revision = Revision::none;
   /// A flash device, which holds its server's write log and no extent.
   bool is_log_device = false;
+  /// Tells the clients that have not heard from the disk; see StoreUsage::is_nearly_full.
+  bool is_nearly_full = false;
   UnknownFields unknown_fields;
 };
 

@@ -18,6 +18,7 @@ bool is_permitted(std::string_view role, Method method) {
   switch (method) {
     case Method::write_block:
     case Method::write_range:
+    case Method::lease_space:
     case Method::reserve_version:
     case Method::write_shared_range:
     case Method::claim_volume:

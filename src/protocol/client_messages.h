@@ -20,6 +20,7 @@ struct DiskLocation {
   DiskPresence presence = DiskPresence::online;
   /// A revision at which the map recorded this.
   Revision revision = Revision::none;
+  bool is_nearly_full = false;
 };
 
 /// Returns the current record of a volume, and commits nothing.

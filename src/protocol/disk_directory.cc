@@ -6,13 +6,17 @@ namespace {
 constexpr Duration kLookupTimeout = 1s;
 /// Lookups that nobody waits for are this far apart, since a dead server fails every request.
 constexpr Duration kBackgroundLookupInterval = 200ms;
+/// A disk of 1 TB takes longer than this to fill its margin at 300 MB/s.
+constexpr Duration kFullnessLifetime = 30s;
 
 }  // namespace
 
 void DiskDirectory::add_locations(const std::vector<DiskLocation>& locations) {
   for (const DiskLocation& location : locations) {
-    routes_[location.disk] = {&connections_.get_client(location.address), location.presence,
-                              location.revision};
+    Route& route = routes_[location.disk];
+    // The map lags behind the disk's own answers, so only those clear the state.
+    route = {&connections_.get_client(location.address), location.presence, location.revision,
+             location.is_nearly_full || route.is_nearly_full, get_now()};
   }
 }
 
@@ -58,6 +62,18 @@ DiskPresence DiskDirectory::get_presence(DiskId disk, Revision minimum_revision)
   const Route& route = found->second;
   return route.revision >= minimum_revision ? route.presence
                                             : std::min(route.presence, DiskPresence::offline);
+}
+
+bool DiskDirectory::may_be_full(DiskId disk) const {
+  const auto found = routes_.find(disk);
+  return found == routes_.end() || found->second.is_nearly_full ||
+         get_now() > found->second.fullness_time + kFullnessLifetime;
+}
+
+void DiskDirectory::record_fullness(DiskId disk, bool is_nearly_full) {
+  Route& route = routes_.at(disk);
+  route.is_nearly_full = is_nearly_full;
+  route.fullness_time = get_now();
 }
 
 void DiskDirectory::request_lookup(DiskId disk) {

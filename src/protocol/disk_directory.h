@@ -29,6 +29,11 @@ class DiskDirectory {
     }
     auto response = co_await connection->call(request, destination);
     if (!response && response.error().code == ErrorCode::unavailable) request_lookup(disk);
+    if (!response && response.error().code == ErrorCode::no_space) record_fullness(disk, true);
+    if constexpr (requires { response->status; }) {
+      if (response && !response->status.is_stale)
+        record_fullness(disk, response->status.is_nearly_full);
+    }
     co_return response;
   }
 
@@ -46,12 +51,17 @@ class DiskDirectory {
   /// A disk that was lost as of a revision below `minimum_revision` may have returned since, so it
   /// counts only as offline.
   DiskPresence get_presence(DiskId disk, Revision minimum_revision) const;
+  /// True if `disk` was nearly full at its last answer or lookup, or that was too long ago.
+  bool may_be_full(DiskId disk) const;
+  void record_fullness(DiskId disk, bool is_nearly_full);
 
  private:
   struct Route {
     RpcClient* connection = nullptr;
     DiskPresence presence = DiskPresence::online;
     Revision revision = Revision::none;
+    bool is_nearly_full = false;
+    TimePoint fullness_time;
   };
 
   void request_lookup(DiskId disk);

@@ -21,6 +21,7 @@ enum class Method : uint16_t {
   read_range = 12,
   write_range = 13,
   prefetch_blocks = 14,
+  lease_space = 16,
   reserve_version = 17,
   write_shared_range = 18,
   pull_chunk = 75,

@@ -19,6 +19,12 @@ Task<void> ReplicaRound::wait_for_responses() {
   while (!pending_.empty() && !redirect_) co_await wait_for_progress();
 }
 
+void ReplicaRound::abandon_requests() {
+  requests_.cancel_all();
+  pending_.clear();
+  failures_.clear();
+}
+
 void ReplicaRound::record_failure(DiskId disk, Error error) {
   const auto is_rejected = [&](DiskId member) {
     const RpcClient* connection = directory_.find_connection(member);

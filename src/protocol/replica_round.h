@@ -42,10 +42,13 @@ class ReplicaRound {
     return progress_.wait_until(deadline);
   }
   void record_failure(DiskId disk, Error error);
+  /// Abandons the pending requests and forgets the failures, so that another phase can start.
+  void abandon_requests();
   void notify_progress() { progress_.notify_all(); }
   /// Waits until no request is pending or one was refused as stale.
   Task<void> wait_for_responses();
 
+  DiskDirectory& get_directory() const { return directory_; }
   const ExtentEntry& get_entry() const { return entry_; }
   /// One element for each pending request.
   const DiskList& get_pending_disks() const { return pending_; }

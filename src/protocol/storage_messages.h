@@ -59,6 +59,8 @@ struct ReplicaStatus {
   Generation recorded_generation = Generation::none;
   /// A synchronization is running, which can store any version of a peer.
   bool is_synchronizing = false;
+  /// See StoreUsage::is_nearly_full.
+  bool is_nearly_full = false;
 };
 
 /// What a read asks for beyond a replica's versions. The numeric values are part of the wire

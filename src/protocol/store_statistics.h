@@ -21,6 +21,17 @@ struct StoreUsage {
     if (held_bytes == 0) return 0;
     return get_committed_bytes() - std::min(get_committed_bytes(), get_limit(SpaceClass::repair));
   }
+  /// Returns the free space of clients below which a write needs a LeaseSpaceRequest. It exceeds
+  /// the 32 MiB that one client can have in flight.
+  uint64_t get_fullness_margin() const {
+    return std::min(std::max(capacity_bytes / 100, 36 * kMiB),
+                    get_limit(SpaceClass::client) / 3 * 2);
+  }
+  /// True if the disk is within the margin once it has `added_bytes` more.
+  bool is_nearly_full(uint64_t added_bytes = 0) const {
+    return get_committed_bytes() + added_bytes + get_fullness_margin() >
+           get_limit(SpaceClass::client);
+  }
 
   /// Size of the device.
   uint64_t capacity_bytes = 0;

@@ -16,12 +16,12 @@ VOLUME_METHODS = {
     "await_read_start", "cancel_read", "repair_block", "release_volume", "raise_barrier",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
     "resolve_block", "resolve_extent", "activate_session", "list_revoked_serials",
-    "reserve_version", "write_shared_range",
+    "reserve_version", "write_shared_range", "lease_space",
 }
 WRITER_METHODS = {
     "write_block", "claim_volume", "replace_replica", "offer_entry", "release_volume",
     "raise_barrier", "write_range", "resolve_extent", "activate_session",
-    "reserve_version", "write_shared_range",
+    "reserve_version", "write_shared_range", "lease_space",
 }
 SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",

@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from volume_data import assert_contents, write_contents
@@ -44,12 +42,8 @@ def test_restarted_full_disks_serve_and_count_their_copies(start_cluster):
 
 def test_full_disks_serve_and_count_their_copies_after_a_power_loss(
         start_cluster, erase_runtime_files):
-    cluster, _, _ = restart_after_refusals(start_cluster, erase_runtime_files)
-    # min_copies=0 is a failure, and only min_copies=1 an expected one.
-    copy_count = wait_until(lambda: cluster.get_status()["min_copies"], "a verified copy")
-    if copy_count == 1:
-        pytest.xfail("The disk cannot tell a refused write from a rolled-back one.")
-    assert copy_count == 3
+    cluster, handle, contents = restart_after_refusals(start_cluster, erase_runtime_files)
+    assert_three_copies(cluster, handle, contents)
 
 
 def test_added_disks_replace_restarted_full_ones(start_cluster, erase_runtime_files):

@@ -5,7 +5,6 @@
 #include "protocol/copy_messages.h"
 #include "server/copy/buffer_budget.h"
 #include "simulation/scripted_extent.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::dying_disk_test {
 namespace {
@@ -161,6 +160,26 @@ TEST_F(DyingDiskTest, RepairEndsBesideMemberThatItsPeersCannotReach) {
   });
 }
 
+TEST_F(DyingDiskTest, DrainEndsBesideMemberThatCannotReachItself) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    Machine& member = get_server(entry.current[0]);
+    member.stop_process(StopKind::kill);
+    for (const Machine& server : cluster.get_servers()) {
+      fabric.block_link(server.get_host(), member.get_host());
+    }
+    member.start_process();
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(client, DiskAction::drain, {entry.current[1]}));
+    co_await sleep_for(30s);
+    EXPECT_FALSE(is_member(entry.current[1]));
+    EXPECT_TRUE(is_member(entry.current[0]));
+    EXPECT_EQ(EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{})).min_copies,
+              3);
+    co_return {};
+  });
+}
+
 TEST_F(DyingDiskTest, CompleteMemberThatRestartsWithoutPeerLinksIsVerifiedWithoutMove) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_filled_extent(client));
@@ -185,7 +204,7 @@ TEST_F(DyingDiskTest, OutdatedMemberThatRestartsWithoutPeerLinksIsReplaced) {
     EXPECT_TRUE(map.find_entry(extent)->evicted.empty());
     co_await sleep_for(30s);
     const auto status = EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{}));
-    EXPECT_KNOWN_FAILURE(EXPECT_EQ(status.min_copies, kReplicaCount));
+    EXPECT_EQ(status.min_copies, kReplicaCount);
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 9);
     co_return {};
   });

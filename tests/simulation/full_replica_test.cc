@@ -1,7 +1,10 @@
-// Writes that full replicas have refused must not block reads, verification or repair.
+// No replica stores a write that a full one refuses. If one does nevertheless, that write must not
+// block reads, verification or repair.
 
+#include "protocol/disk_directory.h"
+#include "protocol/lease_messages.h"
+#include "protocol/range_messages.h"
 #include "simulation/scripted_extent.h"
-#include "support/expected_failure.h"
 #include "tools/fsck/cluster_check.h"
 
 namespace evac::simulation::full_replica_test {
@@ -46,34 +49,68 @@ class FullReplicaTest : public ScriptedExtentTest {
     });
   }
 
-  Task<Result<std::shared_ptr<Volume>>> fill_disks(VolumeClient& client) {
-    extent = {EVAC_CO_TRY(co_await create_volume(client, "volume", kBlockCount * kBlockSize)).id,
-              0};
+  Task<Result<std::shared_ptr<Volume>>> open_empty_volume(VolumeClient& client,
+                                                          bool is_shared = false) {
+    const CreateVolumeRequest request{.name = "volume",
+                                      .size_bytes = kBlockCount * kBlockSize,
+                                      .is_shared = is_shared,
+                                      .stripe_width = 1};
+    extent = {EVAC_CO_TRY(co_await client.get_controllers().call(request)).id, 0};
     entry = *map.find_entry(extent);
     co_await sleep_for(kStartTime);
-    std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    co_return co_await client.open_volume("volume");
+  }
+
+  Task<Result<std::shared_ptr<Volume>>> fill_disks(VolumeClient& client) {
+    std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_empty_volume(client));
     EVAC_CO_TRY(co_await write_blocks(*volume, 0));
     co_return volume;
   }
 
-  /// Returns the writer, which stays the owner while it is open.
+  /// Writes a new block without a lease, like a client whose disks have filled their whole margin
+  /// since their last answer.
+  Task<void> write_without_lease(VolumeClient& client, Volume& volume, uint64_t index) {
+    for (const DiskId disk : entry.current) client.get_directory().record_fullness(disk, false);
+    const Result<void> result = co_await volume.write(index * kBlockSize, make_block(2));
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::no_space);
+  }
+
+  /// Only the large disk stores these writes. Returns the writer, which stays the owner while it is
+  /// open.
   Task<Result<std::shared_ptr<Volume>>> create_refused_writes(
       VolumeClient& client, uint32_t block_count = kRefusedBlockCount) {
     std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
-    const Buffer block = make_block(2);
+    TaskScope writes;
+    for (uint32_t position = 0; position < block_count; ++position) {
+      writes.spawn(write_without_lease(client, *volume, kFittingBlockCount + position));
+      co_await sleep_for(5ms);
+    }
+    co_await writes.join();
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)),
+              kReplicaCount * kFittingBlockCount + block_count);
+    co_return volume;
+  }
+
+  /// Writes `block_count` blocks at once, and returns how many of them got no ErrorCode::no_space.
+  static Task<Result<uint32_t>> write_burst(Volume& volume, uint32_t first_index,
+                                            uint32_t block_count) {
+    uint32_t stored_count = 0;
     EVAC_CO_TRY(co_await run_concurrently(
-        block_count, kRefusedBlockCount, [&](size_t position) -> Task<Result<void>> {
+        block_count, block_count, [&](size_t position) -> Task<Result<void>> {
           const Result<void> result =
-              co_await volume->write((kFittingBlockCount + position) * kBlockSize, block);
-          EXPECT_TRUE(!result && result.error().code == ErrorCode::no_space);
-          co_return {};
+              co_await volume.write((first_index + position) * kBlockSize, make_block(2));
+          stored_count += result ? 1 : 0;
+          co_return result || result.error().code != ErrorCode::no_space ? result : Result<void>();
         }));
+    co_return stored_count;
+  }
+
+  Task<Result<uint32_t>> count_copies(VolumeClient& client) {
     uint32_t copy_count = 0;
     for (const DiskId disk : entry.current) {
       copy_count += EVAC_CO_TRY(co_await fetch_summary(client, disk)).summary.data_block_count;
     }
-    EXPECT_EQ(copy_count, kReplicaCount * kFittingBlockCount + block_count);
-    co_return volume;
+    co_return copy_count;
   }
 
   Task<Result<GetTableRequest::Response>> fetch_summary(VolumeClient& client, DiskId disk) {
@@ -111,11 +148,109 @@ class FullReplicaTest : public ScriptedExtentTest {
   }
 };
 
+/// The parameter is true for a shared volume.
+class NewBlockTest : public FullReplicaTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(NewBlockTest, BurstFillsTheLimitAndLeavesNoRefusedBlock) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await open_empty_volume(client, GetParam()));
+    EXPECT_EQ(
+        EVAC_CO_TRY(co_await write_burst(*volume, 0, kFittingBlockCount + kRefusedBlockCount)),
+        kFittingBlockCount);
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount);
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    co_return co_await expect_verified_within_limit(client);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Volumes, NewBlockTest, testing::Bool());
+
+TEST_F(FullReplicaTest, NewClientLearnsOfFullDisksFromTheMap) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await fill_disks(client));
+    co_await sleep_for(1s);
+    VolumeClient other_client(*client_network, {.controllers = cluster.get_controller_addresses()});
+    const auto volume = EVAC_CO_TRY(co_await other_client.open_volume("volume"));
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, kFittingBlockCount, kRefusedBlockCount)),
+              0);
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, TimeoutBesideFullDiskIsReportedAsLackOfSpace) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await fill_disks(client));
+    co_await sleep_for(1s);
+    VolumeClient other_client(
+        *client_network, {.controllers = cluster.get_controller_addresses(), .io_timeout = 400ms});
+    const auto volume = EVAC_CO_TRY(co_await other_client.open_volume("volume"));
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, kFittingBlockCount, 1)), 0);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, TrimThatIsQueuedBetweenRefusedWritesSucceeds) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    constexpr uint64_t kOffset = uint64_t{kFittingBlockCount} * kBlockSize;
+    for (const uint64_t trimmed_bytes : {uint64_t{kBlockSize}, uint64_t{kPageSize}}) {
+      std::vector<Task<Result<void>>> requests;
+      requests.push_back(volume->write(kOffset, make_block(2)));
+      requests.push_back(volume->write(kOffset, make_block(3)));
+      requests.push_back(volume->write_zeroes(kOffset, trimmed_bytes));
+      requests.push_back(volume->write(kOffset, make_block(4)));
+      const std::vector<Result<void>> results = co_await wait_for_all(std::move(requests));
+      EXPECT_TRUE(results[2]);
+      EXPECT_EQ(std::ranges::count_if(results, &Result<void>::has_value), 1);
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 0);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, IdleClientDoesNotRelyOnItsLastAnswer) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await open_empty_volume(client));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(kValue)));
+    VolumeClient other_client(*client_network, {.controllers = cluster.get_controller_addresses()});
+    EVAC_CO_TRY(co_await create_volume(other_client, "filler", kBlockCount * kBlockSize));
+    const auto filler = EVAC_CO_TRY(co_await other_client.open_volume("filler"));
+    EVAC_CO_TRY(co_await write_burst(*filler, 0, kFittingBlockCount));
+    co_await sleep_for(30s);
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, 1, kRefusedBlockCount)), 0);
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, LeaseKeepsSpaceFromOtherWritesUntilItExpires) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    EVAC_CO_TRY(co_await volume->write_zeroes(0, kBlockSize));
+    const auto lease_blocks = [&](uint32_t index, uint32_t block_count = 1) {
+      const Generation generation = map.find_volume(extent.volume)->generation;
+      return call_replica(
+          client, list_small_disks()[0], generation,
+          LeaseSpaceRequest{{}, index, block_count, Version::make_exclusive(generation, 1U << 20)});
+    };
+    EXPECT_FALSE(co_await lease_blocks(kFittingBlockCount, 2));
+    EXPECT_TRUE(co_await lease_blocks(kFittingBlockCount));
+    EXPECT_TRUE(co_await lease_blocks(kFittingBlockCount));
+    EXPECT_FALSE(co_await lease_blocks(0));
+    EXPECT_TRUE(co_await lease_blocks(1, kMaximumRangeBlocks));
+    EXPECT_FALSE(co_await lease_blocks(1, kMaximumRangeBlocks + 1));
+    co_await sleep_for(kLeaseLifetime + 500ms);
+    co_return co_await volume->write(0, make_block(kValue));
+  });
+}
+
 TEST_F(FullReplicaTest, CheckCompletesARefusedWriteThatAMajorityHolds) {
   cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
-    EXPECT_FALSE(co_await volume->write(kFittingBlockCount * kBlockSize, make_block(2)));
+    co_await write_without_lease(client, *volume, kFittingBlockCount);
     const ClusterCheckReport report =
         EVAC_CO_TRY(co_await check_cluster(client.get_controllers(), client.get_connections()));
     EXPECT_EQ(report.blocks_completed, 1);
@@ -135,8 +270,7 @@ TEST_F(FullReplicaTest, CheckPassesAfterRefusedWritesThatExceedTheReserve) {
     const auto run_check = [&] {
       return check_cluster(client.get_controllers(), client.get_connections());
     };
-    const std::vector<std::string> errors = EVAC_CO_TRY(co_await run_check()).errors;
-    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(errors.empty()));
+    EXPECT_TRUE(EVAC_CO_TRY(co_await run_check()).errors.empty());
     EVAC_CO_TRY(co_await volume->write_zeroes(0, uint64_t{kRefusedBlockCount} * kBlockSize));
     EXPECT_TRUE(EVAC_CO_TRY(co_await run_check()).errors.empty());
     co_return {};
@@ -336,6 +470,7 @@ TEST_P(RetriedWriteTest, SurvivesRollbackToItsRefusalAndDrainOfItsLastCopy) {
     };
     TaskScope trim;
     trim.spawn(free_space());
+    for (const DiskId disk : entry.current) client.get_directory().record_fullness(disk, false);
     EVAC_CO_TRY(co_await writer->write(kIndex * kBlockSize, make_block(kRetriedValue)));
     co_await trim.join();
     for (const auto& [disk, image] : old_images) {

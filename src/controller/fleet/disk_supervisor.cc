@@ -13,6 +13,13 @@ constexpr size_t kMaximumEvents = 10000;
 /// The record of a disk and up to three events.
 constexpr size_t kChangesPerDisk = 4;
 
+/// A disk that is recorded as nearly full must free a quarter of its margin to lose that state.
+bool is_nearly_full(const FleetDisk& disk) {
+  const StoreUsage& usage = disk.report.usage;
+  if (usage.capacity_bytes == 0) return disk.record.is_nearly_full;
+  return usage.is_nearly_full(disk.record.is_nearly_full ? usage.get_fullness_margin() / 4 : 0);
+}
+
 class DiskSupervisor {
  public:
   explicit DiskSupervisor(ControllerState& controller)
@@ -50,15 +57,17 @@ class DiskSupervisor {
       const FleetDisk& disk = fleet_.get_disks()[index];
       if (transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize) break;
       if (disk.record.is_lost()) continue;
-      if (fleet_.is_writable(disk)) continue;
+      const bool is_fullness_outdated = is_nearly_full(disk) != disk.record.is_nearly_full;
+      if (fleet_.is_writable(disk) && !is_fullness_outdated) continue;
       DiskRecord record = disk.record;
+      record.is_nearly_full = is_nearly_full(disk);
       events_.clear();
       update_presence(disk, record);
       if (record.is_online() && fleet_.is_responsive(disk)) {
         update_slowness(disk, record);
       }
       record.absence_balance = disk.history.get_absence_balance();
-      if (events_.empty() &&
+      if (events_.empty() && !is_fullness_outdated &&
           abs(record.absence_balance - disk.record.absence_balance) < balance_step)
         continue;
       add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));

@@ -45,7 +45,7 @@ MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& cha
   }
   for (const DiskId id : changes.disk_records) {
     const DiskRecord& record = *state.find_disk(id);
-    disks.push_back({id, record.address, record.presence});
+    disks.push_back({id, record.address, record.presence, Revision::none, record.is_nearly_full});
   }
 }
 

@@ -109,6 +109,12 @@ Task<Result<void>> ExtentMove::plan() {
           urgency_) {
     co_return make_error(ErrorCode::conflict, "the condition of extent={} has changed", extent_);
   }
+  if (isolated_member_ != DiskId::none) {
+    has_failed_member_ = contains_disk(observed_.entry.current, isolated_member_);
+    if (has_failed_member_ && choose_target(isolated_member_)) co_return {};
+    has_failed_member_ = false;
+    isolated_member_ = DiskId::none;
+  }
   target_ = replace_failing_target();
   if (!target_) co_return choose_target(DiskId::none);
   target_failure_count_ = 0;
@@ -265,7 +271,7 @@ bool ExtentMove::is_plan_valid() const {
 }
 
 Task<Result<void>> ExtentMove::execute() {
-  for (DiskId evicted_disk = DiskId::none;;) {
+  for (DiskId evicted_disk = std::exchange(isolated_member_, DiskId::none);;) {
     // A short set could save a version after the omitted member has synchronized.
     if (observed_.entry.next != target_ || observed_.entry.has_short_set()) {
       const ExtentEntry mirrored = observed_.entry.start_transition(*target_, evicted_disk);
@@ -279,6 +285,13 @@ Task<Result<void>> ExtentMove::execute() {
     if (!failure) break;
     const ErrorCode code = failure->error.code;
     if (code == ErrorCode::corrupt) std::ignore = co_await record_synchronized_members();
+    if (code == ErrorCode::unavailable && contains_disk(observed_.entry.current, failure->disk) &&
+        observed_.entry.count_copy_sets_without(failure->disk) > 0 &&
+        std::ranges::all_of(*target_, [&](DiskId disk) {
+          return controller_.fleet.is_readable(controller_.fleet.get_disk(disk));
+        })) {
+      isolated_member_ = failure->disk;
+    }
     if (code != ErrorCode::no_space && code != ErrorCode::io_error) {
       co_return std::unexpected(failure->error);
     }

@@ -34,6 +34,11 @@ class ExtentMove {
   /// target and resets the count.
   void set_target_failure_count(uint32_t count) { target_failure_count_ = count; }
   uint32_t get_target_failure_count() const { return target_failure_count_; }
+  /// Makes `plan` replace and evict this member of `current`, if another disk has room.
+  void set_isolated_member(DiskId disk) { isolated_member_ = disk; }
+  /// Returns the member of `current` that answered, but could not fetch the writes that it has
+  /// missed, if that is why the move failed.
+  DiskId get_isolated_member() const { return isolated_member_; }
   Urgency get_urgency() const { return urgency_; }
   std::optional<uint64_t> get_size() const { return size_bytes_; }
   /// True once an unfinished synchronization has copied a block.
@@ -69,6 +74,7 @@ class ExtentMove {
   /// A member of `current` cannot store its blocks, so the move replaces it whatever its kind.
   bool has_failed_member_ = false;
   bool is_copying_ = false;
+  DiskId isolated_member_ = DiskId::none;
   uint32_t target_failure_count_ = 0;
   /// One for each new member.
   std::list<MoveLedger::Reservation> copies_;

@@ -29,6 +29,8 @@ constexpr uint32_t kBlockingFailureCount = 8;
 constexpr uint32_t kSizeQueryPeriod = 8;
 /// Bounds the transitions of an extent whose evicted disks look usable but fail again.
 constexpr Duration kEvictionRetryInterval = 10s;
+/// A member that cannot fetch the writes that it has missed is replaced after this time.
+constexpr Duration kIsolationTimeout = 10s;
 
 }  // namespace
 
@@ -296,6 +298,9 @@ Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
   Result<void> result;
   if (const auto deferral = deferrals_.find(extent); deferral != deferrals_.end()) {
     running.move.set_target_failure_count(deferral->second.target_failure_count);
+    if (get_now() >= deferral->second.isolation_start + kIsolationTimeout) {
+      running.move.set_isolated_member(deferral->second.isolated_member);
+    }
     if (get_now() < deferral->second.eviction_retry_time) {
       eviction_retry_time = deferral->second.eviction_retry_time;
     } else {
@@ -325,6 +330,10 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
   Deferral& deferral = deferrals_[extent];
   deferral.kind = move.get_urgency().kind;
   deferral.size_bytes = move.get_size();
+  if (deferral.isolated_member != move.get_isolated_member()) {
+    deferral.isolated_member = move.get_isolated_member();
+    deferral.isolation_start = get_now();
+  }
   if (error.code == ErrorCode::no_space) {
     deferral.retry_time = TimePoint::max();
     deferral.blocking_error = error;

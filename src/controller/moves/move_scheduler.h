@@ -44,6 +44,9 @@ class MoveScheduler {
     uint32_t failure_count = 0;
     /// The consecutive failures that the present target can have caused without being excluded.
     uint32_t target_failure_count = 0;
+    /// See ExtentMove::get_isolated_member. It has caused every failure since `isolation_start`.
+    DiskId isolated_member = DiskId::none;
+    TimePoint isolation_start;
     uint32_t size_reuse_count = 0;
     std::optional<uint64_t> size_bytes;
     /// Set if waiting alone will not help.

@@ -53,7 +53,9 @@ Task<Result<void>> TableCollector::collect_tables(uint32_t block_count) {
     }
   }
   has_skipped_member_ = !round.get_pending_disks().empty();
-  if (!round.get_redirect() && !tables_.get_quorum(entry).get_read_floor()) {
+  // A firewall can also block this shard's connection to itself.
+  if (!round.get_redirect() && (!tables_.get_quorum(entry).get_read_floor() ||
+                                !tables_.get_tables().contains(context_.disk.id))) {
     co_await context_.shard.directory.refresh_locations(list_unresponsive_members());
     co_await relay_table_requests(request);
   }

@@ -13,6 +13,7 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
   server.set_cluster_source([this] { return shard_.view.get_cluster().id; });
   reads_.add_methods(server, disk_requests_);
   writes_.add_methods(disk_requests_);
+  leases_.add_methods(disk_requests_);
   shared_writes_.add_methods(disk_requests_);
   resolutions_.add_methods(server, disk_requests_);
   offers_.add_methods(server);

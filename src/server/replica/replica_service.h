@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/replica/lease_service.h"
 #include "server/replica/offer_service.h"
 #include "server/replica/read_service.h"
 #include "server/replica/resolution_service.h"
@@ -23,6 +24,7 @@ class ReplicaService {
   ShardState& shard_;
   ReadService reads_{shard_};
   WriteService writes_{shard_};
+  LeaseService leases_{shard_};
   SharedWriteService shared_writes_{shard_};
   ResolutionService resolutions_{shard_};
   OfferService offers_{shard_};

@@ -80,7 +80,8 @@ ReplicaStatus RequestTarget::make_current_status() const {
                      replica->has_expired_write(disk->monitor.get_stall_count()),
           .generation = shard->view.get_generation(extent.volume),
           .recorded_generation = shard->view.get_recorded_generation(extent.volume),
-          .is_synchronizing = replica->is_synchronizing()};
+          .is_synchronizing = replica->is_synchronizing(),
+          .is_nearly_full = disk->store->get_usage().is_nearly_full()};
 }
 
 ReplicaStatus RequestTarget::make_status() const {

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "protocol/storage_messages.h"
+
+namespace evac {
+
+/// How long a replica keeps the space of a LeaseSpaceRequest.
+inline constexpr Duration kLeaseLifetime = 2s;
+
+/// Precedes a write to a nearly full disk; see "New blocks" in docs/capacity.md. The replica leases
+/// space for those of the blocks that it does not store, or fails with ErrorCode::no_space. A
+/// repetition renews the lease.
+struct LeaseSpaceRequest {
+  static constexpr Method kMethod = Method::lease_space;
+  struct Response {
+    ReplicaStatus status;
+  };
+
+  ReplicaHeader header;
+  uint32_t first_index = 0;
+  /// Up to kMaximumRangeBlocks.
+  uint32_t block_count = 0;
+  /// That of the write.
+  Version version;
+};
+
+}  // namespace evac

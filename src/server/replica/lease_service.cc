@@ -1,0 +1,89 @@
+#include "server/replica/lease_service.h"
+
+#include "server/replica/replica_write.h"
+#include "server/replica/request_target.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kLeaseExpiryInterval = kLeaseLifetime / 8;
+/// What one client can have in flight.
+constexpr uint32_t kLeaseSlackBlocks = 512;
+
+/// Returns the blocks of `request` that need space. The write of a fenced sender needs none, and
+/// its refusal names the fence.
+uint32_t count_new_blocks(const RequestTarget& target, const LeaseSpaceRequest& request) {
+  if (target.is_stale() ||
+      request.header.generation < target.shard->view.get_generation(target.extent.volume)) {
+    return 0;
+  }
+  uint32_t new_count = 0;
+  for (uint32_t offset = 0; offset < request.block_count; ++offset) {
+    const BlockInfo block =
+        target.disk->store->get_block_info(target.extent, request.first_index + offset);
+    new_count += block.state == BlockState::zero && block.version < request.version ? 1 : 0;
+  }
+  return new_count;
+}
+
+/// A write takes its space only when it leaves the disk's queue, and one without a lease then
+/// consumes that of another write. Waits for the admitted writes unless much more than `new_count`
+/// blocks fit beside all that the queue can contain.
+Task<void> wait_for_queued_writes(const RequestTarget& target, uint32_t new_count) {
+  HostedDisk& disk = *target.disk;
+  const uint32_t queued_count =
+      disk.store->get_statistics().client_queue_length * kMaximumRangeBlocks;
+  if (disk.store->reserve_space(target.extent, new_count + queued_count + kLeaseSlackBlocks,
+                                get_client_space_class(target))) {
+    co_return;
+  }
+  const uint64_t sequence = target.shard->write_sequence;
+  std::vector<std::shared_ptr<Replica>> replicas;
+  for (const auto& [extent, replica] : disk.replicas) {
+    if (!replica->admitted_writes.empty()) replicas.push_back(replica);
+  }
+  for (const std::shared_ptr<Replica>& replica : replicas) {
+    while (replica->has_pending_write(sequence, disk.monitor.get_stall_count())) {
+      co_await replica->write_completed.wait();
+    }
+  }
+}
+
+}  // namespace
+
+void LeaseService::add_methods(DiskRequestRunner& disk_requests) {
+  disk_requests.add_method(*this, &LeaseService::lease_space);
+}
+
+Task<Result<LeaseSpaceRequest::Response>> LeaseService::lease_space(
+    const LeaseSpaceRequest& request, const RpcServer::Peer& peer) {
+  const RequestTarget target =
+      EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
+  EVAC_CO_TRY(
+      validate_blocks(shard_.view, request.first_index, request.block_count, kMaximumRangeBlocks));
+  if (const uint32_t new_count = count_new_blocks(target, request); new_count > 0) {
+    co_await wait_for_queued_writes(target, new_count);
+    EVAC_CO_TRY(target.check_serving());
+  }
+  const LeaseSpaceRequest::Response response{target.make_status()};
+  const uint32_t new_count = count_new_blocks(target, request);
+  if (new_count == 0) co_return response;
+  BlockStore& store = *target.disk->store;
+  const Key key(target.disk->id, target.extent, request.first_index, request.version);
+  leases_.erase(key);
+  auto reservation =
+      EVAC_CO_TRY(store.reserve_space(target.extent, new_count, get_client_space_class(target)));
+  leases_.emplace(key, Lease{std::move(reservation), get_now() + kLeaseLifetime});
+  if (expiry_.is_empty()) expiry_.spawn(expire_leases());
+  co_return response;
+}
+
+/// A write consumes any lease of its extent, so its own must outlast it.
+Task<void> LeaseService::expire_leases() {
+  while (!leases_.empty()) {
+    co_await sleep_for(kLeaseExpiryInterval);
+    std::erase_if(leases_, [](const auto& lease) { return lease.second.expiry_time <= get_now(); });
+  }
+}
+
+}  // namespace evac

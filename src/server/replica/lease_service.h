@@ -1,0 +1,33 @@
+#pragma once
+
+#include "protocol/lease_messages.h"
+#include "server/replica/disk_request_runner.h"
+
+namespace evac {
+
+/// Leases space for the writes that clients are about to send.
+class LeaseService {
+ public:
+  explicit LeaseService(ShardState& shard) : shard_(shard) {}
+
+  void add_methods(DiskRequestRunner& disk_requests);
+
+ private:
+  /// The disk, the extent, and the first index and the version of the write.
+  using Key = std::tuple<DiskId, ExtentId, uint32_t, Version>;
+
+  struct Lease {
+    std::unique_ptr<SpaceControl::Reservation> reservation;
+    TimePoint expiry_time;
+  };
+
+  Task<Result<LeaseSpaceRequest::Response>> lease_space(const LeaseSpaceRequest& request,
+                                                        const RpcServer::Peer& peer);
+  Task<void> expire_leases();
+
+  ShardState& shard_;
+  std::map<Key, Lease> leases_;
+  TaskScope expiry_;
+};
+
+}  // namespace evac
