@@ -73,6 +73,9 @@ struct JournalJoin {
 struct LogBinding {
   Uuid host;
   uint64_t stream = 0;
+  /// The journal reflects the stream's frames below this number. With only the position of the
+  /// disk, two full rings could each wait for a frame that is queued at the other.
+  uint64_t first_frame = 0;
 };
 
 struct LogPosition {

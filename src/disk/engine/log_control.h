@@ -19,7 +19,7 @@ struct LogStatistics {
   uint64_t ring_bytes = 0;
   uint64_t ring_used_bytes = 0;
   uint64_t ring_written_bytes = 0;
-  /// The disks that are bound to it.
+  /// The open disks that are bound to it.
   uint32_t ring_stream_count = 0;
 
   /// These describe the store's own client writes since its opening.

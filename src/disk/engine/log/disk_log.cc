@@ -47,11 +47,9 @@ Task<Result<void>> DiskLog::replay_frames() {
     for (LoggedBlock& logged : replayed.blocks) {
       frames.emplace_back(std::move(logged), FrameState::logged);
     }
-    Result<void> result = co_await destager_.destage_frames(frames);
-    if (result) {
-      result = co_await metadata_.get_journal().commit(
-          bindings_.append_position(writes_.get_end_number()));
-    }
+    const Result<void> destaged = co_await destager_.destage_frames(frames);
+    const Result<uint64_t> result =
+        destaged ? co_await bindings_.commit_positions(writes_) : std::unexpected(destaged.error());
     if (!result) {
       co_return make_error(
           metadata_.get_journal().has_failed() ? ErrorCode::io_error : ErrorCode::unavailable,
@@ -241,34 +239,32 @@ Task<Result<void>> DiskLog::log_frames(uint64_t first_number, uint64_t end_numbe
   for (uint64_t number = first_number; number < end_number && !is_dropped(); ++number) {
     writes_.find_frame(number)->state = FrameState::resolved;
   }
+  has_unreleased_frame_ |= !is_dropped();
   if (!result) awaited_number_ = std::max(awaited_number_, end_number);
   co_return result;
 }
 
 Task<bool> DiskLog::append_frames(uint64_t first_number, uint64_t end_number) {
   LogBindings::Binding* binding = bindings_.select_binding();
-  // After a stall, the other host takes the frames. A replay can find both copies.
-  for (; binding != nullptr; binding = bindings_.select_binding()) {
-    const Frame* const first = writes_.find_frame(first_number);
-    if (first == nullptr || first->is_dropped) break;
-    std::vector<LoggedBlock> blocks;
-    for (uint64_t number = first_number; number < end_number; ++number) {
-      blocks.push_back(*writes_.find_frame(number));
-    }
-    const uint64_t stream = binding->stream;
-    binding->sent_end = std::max(binding->sent_end, end_number);
-    const Result<void> result = co_await binding->ring->call_method<void>(
-        &LogRing::append_blocks, stream, std::move(blocks));
-    binding = bindings_.find_binding(stream);
-    if (binding == nullptr) break;
-    if (result) {
-      binding->acknowledged_end = std::max(binding->acknowledged_end, end_number);
-      notify_observer();
-      co_return true;
-    }
-    if (binding->state == LogBindings::State::bound) binding->state = LogBindings::State::leaving;
+  if (binding == nullptr) co_return false;
+  const uint64_t stream = binding->stream;
+  std::vector<LoggedBlock> blocks;
+  for (uint64_t number = first_number; number < end_number; ++number) {
+    writes_.find_frame(number)->stream = stream;
+    blocks.push_back(*writes_.find_frame(number));
   }
-  co_return false;
+  binding->sent_end = std::max(binding->sent_end, end_number);
+  const Result<void> result =
+      co_await binding->ring->call_method<void>(&LogRing::append_blocks, stream, std::move(blocks));
+  binding = bindings_.find_binding(stream);
+  if (binding == nullptr) co_return false;
+  if (result) {
+    binding->acknowledged_end = std::max(binding->acknowledged_end, end_number);
+    notify_observer();
+  } else if (binding->state == LogBindings::State::bound) {
+    binding->state = LogBindings::State::leaving;
+  }
+  co_return result.has_value();
 }
 
 Task<Result<void>> DiskLog::write_directly(ExtentId extent, std::vector<Block> blocks,
@@ -352,6 +348,7 @@ Task<Result<void>> DiskLog::wait_for_release(uint64_t end_number) {
 uint64_t DiskLog::drop_frames(ExtentId extent) {
   for (Barrier& barrier : barriers_) barrier.is_dropped |= barrier.scope.extent == extent;
   if (!writes_.drop_frames(extent)) return 0;
+  has_unreleased_frame_ = true;
   for (Frame& frame : writes_.get_frames()) {
     if (frame.is_dropped && std::exchange(frame.is_charged, false)) {
       metadata_.get_space().release_charge();
@@ -385,8 +382,13 @@ Task<void> DiskLog::run_destaging() {
 
 bool DiskLog::is_destaging_due() const {
   const std::deque<Frame>& frames = writes_.get_frames();
-  if (frames.empty() || frames.front().state == FrameState::incomplete) return false;
-  return is_failing_ || awaited_number_ > writes_.get_first_number() ||
+  if (is_failing_) return true;
+  if (frames.empty()) return false;
+  if (!has_unreleased_frame_ &&
+      std::ranges::count(frames, FrameState::logged, &Frame::state) == 0) {
+    return false;
+  }
+  return awaited_number_ > writes_.get_first_number() ||
          get_now() - frames.front().arrival_time >= options_.destaging_interval ||
          frames.size() >= options_.maximum_frame_count / 2 || bindings_.needs_destaging();
 }
@@ -394,22 +396,19 @@ bool DiskLog::is_destaging_due() const {
 bool DiskLog::is_destaging_urgent() const {
   const std::deque<Frame>& frames = writes_.get_frames();
   return frames.empty() || frames.size() >= options_.maximum_frame_count || !barriers_.empty() ||
+         bindings_.has_full_ring() ||
          get_now() - frames.front().arrival_time >= options_.maximum_frame_age * 2 / 3;
 }
 
 Task<Result<void>> DiskLog::destage_frames() {
   std::deque<Frame>& frames = writes_.get_frames();
   EVAC_CO_TRY(co_await destager_.destage_frames(frames));
-  const auto unresolved = std::ranges::find_if(
-      frames, [](const Frame& frame) { return frame.state != FrameState::resolved; });
-  const uint64_t end_number =
-      unresolved != frames.end() ? unresolved->number : writes_.get_end_number();
-  EVAC_CO_TRY(co_await metadata_.get_journal().commit(bindings_.append_position(end_number)));
+  has_unreleased_frame_ = false;
+  const uint64_t end_number = EVAC_CO_TRY(co_await bindings_.commit_positions(writes_));
   while (writes_.get_first_number() < end_number) {
     metadata_.release_logged_write(frames.front().is_charged);
     writes_.release_first_frame();
   }
-  bindings_.release_frames(end_number);
   co_return {};
 }
 

@@ -106,6 +106,8 @@ class DiskLog {
   /// The destaging rounds that have failed, and whether the last one has.
   uint64_t failure_count_ = 0;
   bool is_failing_ = false;
+  /// A drop or a direct write has resolved a frame since the last replay position.
+  bool has_unreleased_frame_ = false;
   TimePoint writing_end_time_;
   LogStatistics statistics_;
   std::vector<StreamPosition> opening_positions_;

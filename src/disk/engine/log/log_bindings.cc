@@ -60,7 +60,7 @@ void LogBindings::update_bindings(bool is_writing) {
     Binding& binding = *it++;
     const bool is_needed = is_selected(binding) || (!has_successor && is_active(binding));
     if (binding.state == State::bound && !is_needed) binding.state = State::leaving;
-    if (binding.state == State::leaving && binding.sent_end <= get_first_frame()) {
+    if (binding.state == State::leaving && binding.sent_end <= binding.first_frame) {
       binding.state = State::unbound;
       binding.position = append_position(get_first_frame());
       journal.schedule_commit();
@@ -101,28 +101,46 @@ void LogBindings::erase_binding(uint64_t stream) {
 
 bool LogBindings::needs_destaging() const {
   return std::ranges::any_of(bindings_, [&](const Binding& binding) {
-    return binding.sent_end > get_first_frame() &&
+    return binding.sent_end > binding.first_frame &&
            (binding.ring->is_filling || !binding.ring->is_usable() || log_->is_stopping());
   });
+}
+
+bool LogBindings::has_full_ring() const {
+  return std::ranges::any_of(bindings_,
+                             [](const Binding& binding) { return binding.ring->is_full.load(); });
 }
 
 JournalPosition LogBindings::append_position(uint64_t first_frame) {
   LogPosition position{.first_frame = first_frame};
   for (const Binding& binding : bindings_) {
     if (binding.state == State::bound || binding.state == State::leaving) {
-      position.bindings.push_back({binding.ring->host, binding.stream});
+      position.bindings.push_back({binding.ring->host, binding.stream, binding.first_frame});
     }
   }
   return metadata_.append_log_position(position);
 }
 
-void LogBindings::release_frames(uint64_t end_number) const {
-  for (const Binding& binding : bindings_) {
-    if (binding.sent_end == 0) continue;
-    binding.ring->post_function([stream = binding.stream, end_number](LogRing& ring) {
-      ring.release_frames(stream, end_number);
+Task<Result<uint64_t>> LogBindings::commit_positions(const LoggedWrites& writes) {
+  const auto find_unresolved_number = [&](const auto& is_selected) {
+    const auto frame = std::ranges::find_if(writes.get_frames(), [&](const Frame& candidate) {
+      return candidate.state != FrameState::resolved && is_selected(candidate);
     });
+    return frame != writes.get_frames().end() ? frame->number : writes.get_end_number();
+  };
+  const uint64_t first_frame = find_unresolved_number([](const Frame& /*frame*/) { return true; });
+  for (Binding& binding : bindings_) {
+    binding.first_frame = find_unresolved_number(
+        [&](const Frame& frame) { return frame.stream == binding.stream || frame.stream == 0; });
   }
+  const std::list<Binding> committed = bindings_;
+  EVAC_CO_TRY(co_await metadata_.get_journal().commit(append_position(first_frame)));
+  for (const Binding& binding : committed) {
+    if (binding.sent_end == 0) continue;
+    binding.ring->post_function([stream = binding.stream, end = binding.first_frame](
+                                    LogRing& ring) { ring.release_frames(stream, end); });
+  }
+  co_return first_frame;
 }
 
 void LogBindings::publish_streams() const {

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "disk/engine/log/logged_writes.h"
 #include "disk/engine/log/write_log.h"
 #include "disk/engine/metadata.h"
 
@@ -27,6 +28,8 @@ class LogBindings {
     uint64_t stream = 0;
     State state = State::listing;
     JournalPosition position = 0;
+    /// The stream's replay position, as appended.
+    uint64_t first_frame = 0;
     /// One more than the highest frame number that was sent, and that was acknowledged.
     uint64_t sent_end = 0;
     uint64_t acknowledged_end = 0;
@@ -45,15 +48,17 @@ class LogBindings {
   void update_bindings(bool is_writing);
   /// True if a ring is filling, or if one with unreleased frames has failed.
   bool needs_destaging() const;
-  /// Appends the replay position `first_frame` with the present bindings.
-  JournalPosition append_position(uint64_t first_frame);
-  /// Precondition: the replay position `end_number` is durable.
-  void release_frames(uint64_t end_number) const;
+  bool has_full_ring() const;
+  /// Commits replay positions that pass the resolved frames of `writes`, and releases those frames
+  /// in their rings. Returns the position of the disk.
+  Task<Result<uint64_t>> commit_positions(const LoggedWrites& writes);
   /// Tells the rings which streams to list.
   void publish_streams() const;
   std::vector<StreamPosition> list_acknowledged_positions() const;
 
  private:
+  /// Appends the replay position `first_frame` with the present bindings.
+  JournalPosition append_position(uint64_t first_frame);
   bool is_active(const Binding& binding) const;
   uint64_t get_first_frame() const { return metadata_.get_log_state().position.first_frame; }
   Task<void> bind_stream(std::shared_ptr<RingHandle> ring, uint64_t stream);

@@ -33,10 +33,10 @@ Task<ReplayedFrames> fetch_logged_frames(LogState state, WriteLog* log) {
       log_message(LogLevel::error, "a ring of the write log is lost: host_uuid={}", binding.host);
     }
     frames.has_lost_ring |= stream.is_lost;
-    StreamPosition position{binding.stream, state.position.first_frame};
+    StreamPosition position{binding.stream, binding.first_frame};
     for (LoggedBlock& logged : stream.blocks) {
       position.end_number = std::max(position.end_number, logged.number + 1);
-      if (state.is_replayed(logged.extent, logged.number))
+      if (logged.number >= binding.first_frame && state.is_replayed(logged.extent, logged.number))
         frames.blocks.push_back(std::move(logged));
     }
     frames.positions.push_back(position);

@@ -60,8 +60,10 @@ void LogRing::add_statistics(LogStatistics& statistics) const {
   statistics.ring_bytes = size_ * kSlotSize;
   statistics.ring_used_bytes = (size_ - get_free_count()) * kSlotSize;
   statistics.ring_written_bytes = written_bytes_;
+  const auto is_used = [&](const auto& stream) { return log_.is_stream_used(stream.first); };
   statistics.ring_stream_count = static_cast<uint32_t>(
-      streams_.size() + (recovered_streams_ ? recovered_streams_->size() : 0));
+      std::ranges::count_if(streams_, is_used) +
+      (recovered_streams_ ? std::ranges::count_if(*recovered_streams_, is_used) : 0));
 }
 
 void LogRing::open_stream(uint64_t stream, Promise<void> promise) {
@@ -90,7 +92,7 @@ void LogRing::release_frames(uint64_t stream, uint64_t end_number) {
        entries.erase(entries.begin())) {
     pins_.erase(entries.begin()->second.sequence);
   }
-  handle_->is_filling = get_free_count() < size_ / 2;
+  publish_fill_level();
   changed_.notify_all();
 }
 
@@ -206,6 +208,7 @@ Task<void> LogRing::run_monitor() {
       handle_->is_available = true;
     }
     erase_unneeded_streams();
+    publish_fill_level();
     if (has_work()) changed_.notify_all();
   }
 }
@@ -215,6 +218,11 @@ LogRing::Entry* LogRing::find_entry(FrameId id) {
   if (stream == streams_.end()) return nullptr;
   const auto entry = stream->second.find(id.number);
   return entry != stream->second.end() ? &entry->second : nullptr;
+}
+
+void LogRing::publish_fill_level() {
+  handle_->is_filling = get_free_count() < size_ / 2;
+  handle_->is_full = get_free_count() <= spare_count_ + spare_count_ / 2;
 }
 
 bool LogRing::has_relocatable_frame() const {
@@ -262,7 +270,7 @@ std::vector<Buffer> LogRing::start_request() {
     current_.promises.push_back(std::move(queue_.front().promise));
   }
   next_sequence_ += std::max<size_t>(current_.identities.size(), 1);
-  handle_->is_filling = get_free_count() < size_ / 2;
+  publish_fill_level();
 
   header.request_end = next_sequence_;
   for (const auto& [id, stream] : streams_) header.streams.push_back(id);

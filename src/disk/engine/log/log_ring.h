@@ -78,6 +78,7 @@ class LogRing {
     return pins_.empty() ? next_sequence_ : pins_.begin()->first;
   }
   uint64_t get_free_count() const { return get_first_retained() + size_ - next_sequence_; }
+  void publish_fill_level();
   bool has_relocatable_frame() const;
   bool has_work() const;
   /// Moves frames into `current_`, and returns the pages of that request.

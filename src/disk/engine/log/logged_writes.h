@@ -21,6 +21,8 @@ struct Frame : LoggedBlock {
 
   FrameState state = FrameState::incomplete;
   TimePoint arrival_time = get_now();
+  /// 0 until it is sent.
+  uint64_t stream = 0;
   bool is_acknowledged = false;
   bool is_dropped = false;
   /// The frame holds a charge in the SpaceAccount.

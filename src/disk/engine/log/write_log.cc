@@ -104,6 +104,12 @@ void WriteLog::erase_streams(Uuid disk) {
   streams_.erase(disk);
 }
 
+bool WriteLog::is_stream_used(uint64_t stream) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(
+      streams_, [&](const auto& disk) { return std::ranges::count(disk.second, stream) > 0; });
+}
+
 bool WriteLog::is_stream_needed(uint64_t stream) const {
   const std::scoped_lock lock(mutex_);
   bool is_disk_open = false;

@@ -11,7 +11,7 @@ namespace evac {
 
 struct WriteLogOptions {
   /// Hard disks get rings, which a server uses while it has no flash ring.
-  bool uses_hard_disks = false;
+  bool uses_hard_disks = true;
   /// A hard disk's ring takes this fraction of its slots.
   uint32_t ring_slot_divisor = 128;
 
@@ -79,6 +79,8 @@ struct RingHandle : std::enable_shared_from_this<RingHandle> {
   std::atomic<bool> is_eligible = true;
   /// Its disks should destage now.
   std::atomic<bool> is_filling = false;
+  /// Further frames wait for that.
+  std::atomic<bool> is_full = false;
   Runtime& runtime = Runtime::get_current();
   /// Belongs to the thread of `runtime`. Null once the ring is closed.
   LogRing* ring;
@@ -114,6 +116,8 @@ class WriteLog {
   /// For a disk that closes. Its streams are needed until it opens again.
   void erase_streams(Uuid disk);
   bool is_stream_needed(uint64_t stream) const;
+  /// True if an open disk has the stream.
+  bool is_stream_used(uint64_t stream) const;
 
  private:
   void update_hosts();
