@@ -9,6 +9,7 @@ namespace {
 /// Consecutive write errors after which other slots are tried.
 constexpr uint32_t kDestagingRelocationErrorCount = 3;
 constexpr Duration kDestagingSlotWaitInterval = 5ms;
+constexpr Duration kUrgencyPollInterval = 10ms;
 
 }  // namespace
 
@@ -90,7 +91,7 @@ Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Place
     if (error_count < kMaximumAttempts && !metadata_.get_journal().has_failed()) result = {};
   }
   stream.reset();
-  if (!written.empty()) co_await flusher_.wait_for_flush(true);
+  if (!written.empty()) co_await flush_cache();
   const bool is_durable = scheduler_.get_cache_epoch() == cache_epoch;
   for (auto& [frame, claim] : written) {
     if (is_durable && needs_record(*frame)) {
@@ -106,6 +107,27 @@ Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Place
                          layout_.uuid);
   }
   co_return !result && result.error().code == ErrorCode::retry ? Result<void>() : result;
+}
+
+Task<void> Destager::flush_cache() {
+  const auto share_flush = [&]() -> Task<bool> {
+    co_await flusher_.wait_for_flush(true);
+    co_return true;
+  };
+  const auto wait_until_urgent = [&]() -> Task<bool> {
+    while (!is_urgent_()) co_await sleep_for(kUrgencyPollInterval);
+    co_return false;
+  };
+  if (!is_urgent_()) {
+    std::vector<Task<bool>> tasks;
+    tasks.push_back(share_flush());
+    tasks.push_back(wait_until_urgent());
+    if (co_await wait_for_first(std::move(tasks))) co_return;
+  }
+  // A shared flush is a background request, and keeps a distance from the previous one.
+  IoStream stream(scheduler_, IoPriority::client, IoKind::write);
+  co_await stream.acquire();
+  co_await stream.flush();
 }
 
 Result<void> Destager::claim_run(std::span<Frame* const>& frames, Placement placement,

@@ -31,6 +31,7 @@ class Destager {
   bool needs_record(const Frame& frame) const;
   /// Stores as many of the first `frames` as there are free slots for, and removes them.
   Task<Result<void>> store_frames(std::span<Frame* const>& frames, Placement placement);
+  Task<void> flush_cache();
   /// Claims adjacent slots for the first `frames`, removes those, and appends their pages.
   Result<void> claim_run(std::span<Frame* const>& frames, Placement placement, size_t slot_limit,
                          std::vector<ClaimedFrame>& run, std::vector<Buffer>& pages);

@@ -146,6 +146,12 @@ Task<Result<void>> DiskLog::write_client_blocks(ExtentId extent, std::vector<Blo
   if (std::exchange(writing_end_time_, get_now() + options_.idle_timeout) <= get_now()) {
     writing_started_.notify_all();
   }
+  const auto is_logged = [&](const Block& block) {
+    const Frame* const frame = writes_.find_visible_frame({extent, block.index});
+    return frame != nullptr && frame->block.version == block.version &&
+           to_text(frame->block.data.get_span()) == to_text(block.data.get_span());
+  };
+  if (!is_overdue() && std::ranges::all_of(blocks, is_logged)) co_return {};
   const uint64_t first_number = writes_.get_end_number();
   if (!add_frames(extent, blocks, space_class)) {
     co_return co_await write_directly(extent, std::move(blocks), space_class);
