@@ -260,7 +260,6 @@ TimePoint IoScheduler::get_due_time(const Queue& queue) {
 
 bool IoScheduler::yields_to_turn(const IoStream& client, TimePoint virtual_time) const {
   const TimePoint now = get_now();
-  if (client.kind_ == IoKind::log) return false;
   return now < turn_.end_time && (std::max(virtual_time, now) >= turn_.due_time ||
                                   (turn_.is_critical && client.kind_ == IoKind::read));
 }
@@ -274,7 +273,6 @@ Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
 
 Duration IoScheduler::get_queueing_handicap(IoKind kind) const {
   if (!is_rotational() || kind == IoKind::read) return 0s;
-  if (kind == IoKind::log) return -kLogClientWait;
   double handicap = shares_[0].stream_count > 0 ? kWriteHandicapBesideCopies : kWriteHandicap;
   if (kind == IoKind::journal_commit) handicap = kCommitHandicap;
   return from_seconds(handicap * to_seconds(service_time_));
@@ -335,11 +333,14 @@ void IoScheduler::enqueue_stream(IoStream& stream) {
   if (is_continuing) remove_stream(stream);
   stream.state_ = IoStream::State::queued;
   stream.enqueue_time_ = now;
+  if (stream.kind_ == IoKind::log) {
+    queued_log_ = &stream;
+    is_log_yielding_ = is_continuing;
+  }
   if (stream.kind_ == IoKind::journal_commit && !stream.end_offset_) {
     // The commits of a busy disk stay a handicap apart.
     stream.arrival_time_ = std::clamp(uncommitted_arrival_time_, commit_start_time_, now);
-  } else if (!is_continuing || stream.kind_ == IoKind::read || stream.kind_ == IoKind::log ||
-             stream.has_failed_request_) {
+  } else if (!is_continuing || stream.kind_ == IoKind::read || stream.has_failed_request_) {
     stream.arrival_time_ = now;
   }
   if (stream.is_background()) {
@@ -371,6 +372,7 @@ void IoScheduler::remove_stream(IoStream& stream) {
 }
 
 void IoScheduler::dequeue_stream(IoStream& stream) {
+  if (&stream == queued_log_) queued_log_ = nullptr;
   if (stream.is_background()) {
     stream.unlink();
   } else {
@@ -394,6 +396,12 @@ void IoScheduler::dispatch_streams() {
 IoStream* IoScheduler::select_stream() {
   // A hard disk would seek between a background stream and the clients, whatever its queue depth.
   if (is_rotational() && (granted_background_count_ > 0 || is_log_granted_)) return nullptr;
+  if (queued_log_ != nullptr) {
+    // All disks of the server wait for the ring, so it yields to one client at a time.
+    IoStream* client =
+        std::exchange(is_log_yielding_, false) ? select_client_stream(false).stream : nullptr;
+    return client != nullptr ? client : queued_log_;
+  }
   const auto is_waiting = [](const Queue& queue) { return !queue.streams.empty(); };
   auto* const highest = std::ranges::find_if(queues_, is_waiting);
   if (highest == queues_.end() ||
@@ -405,7 +413,6 @@ IoStream* IoScheduler::select_stream() {
   // Small critical copies and their flushes share a turn. Otherwise each would wait for its own.
   if (turn_.is_critical && highest > &queues_[kCriticalQueueIndex]) turn_.end_time = {};
   const Candidate client = select_client_stream(true);
-  if (client.stream != nullptr && client.stream->kind_ == IoKind::log) return client.stream;
   const TimePoint due_time = get_due_time(*highest);
   const bool has_clients = client.stream != nullptr || (is_rotational() && granted_count_ > 0);
   if (has_clients && (is_rotational() ? client.virtual_time : now) < due_time) return client.stream;
@@ -433,6 +440,7 @@ IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_cli
   const bool is_write_overdue = is_rotational() && has_overdue_write();
   std::pair earliest(TimePoint::max(), TimePoint::max());
   const auto examine_client = [&](IoStream& client, TimePoint virtual_time, TimePoint turn_time) {
+    if (&client == queued_log_) return;
     if (skips_yielding_clients && yields_to_turn(client, virtual_time)) return;
     if (is_write_overdue && yields_to_overdue_write(client, virtual_time)) return;
     const TimePoint deadline = client.arrival_time_ + get_queueing_handicap(client.kind_);

@@ -175,6 +175,8 @@ class IoScheduler {
   TimePoint client_activity_end_;
   /// The start of the latest request to a ring of the write log.
   TimePoint log_request_time_;
+  IoStream* queued_log_ = nullptr;
+  bool is_log_yielding_ = false;
   bool is_log_granted_ = false;
   ClientQueue<IoStream> clients_;
   std::array<Queue, kQueueCount> queues_;
