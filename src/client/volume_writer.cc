@@ -197,7 +197,7 @@ Task<Result<void>> VolumeWriter::write_patch(uint64_t block_number, BlockPatch p
     Result<void> result = co_await wait_for_batch(*batch, start_time);
     if (is_trim && batch->result && batch->trims)
       result = co_await wait_for_batch(*batch->trims, start_time);
-    write.add_part(std::move(result));
+    write.add_part(result);
   }
   co_return write.get_result();
 }

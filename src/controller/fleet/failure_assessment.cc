@@ -77,6 +77,7 @@ Result<void> check_safe_to_fail(const Fleet& fleet, const MapState& state,
   }
   if (with_offline_member.extent_count > 0) {
     std::vector<std::string> names;
+    names.reserve(offline_members.size());
     for (const DiskId id : offline_members) {
       names.push_back(fmt::format("{} on {}", id, fleet.get_disk(id).record.server));
     }
