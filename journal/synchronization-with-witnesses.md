@@ -82,6 +82,10 @@ path without a proof: a replica that an offer had created was freed when a snaps
 | 44 | No recovery | Both disks of a short set had changed servers, so neither was a witness. A short set acknowledges no write, so its two answers now suffice. Spin (`RELOCATED_DISKS`) shows that one old clone loses nothing, and two lose only an unacknowledged write that was read. |
 | 529, 20000661, 20003711, 20005753 | No recovery | The simulation killed both disks of a short set, which is the intended wait of the table above. Running `accept-loss` there would have needed an exemption in the linearizability check, so one of the disks returns instead. |
 
+An independent tester (a model) showed two waits beside one offline member that `docs/promises.md` had omitted. In one, a member was rolled back to before its join, and
+so counted as salvaged. In the other, it had not caught up after a short set. Either way a single restarted disk remains, and serving would risk old data after its rollback,
+while the offline member can still supply the answer. The waits stay, and the page lists them.
+
 ## A search that lost its counterexample
 
 `ROLLBACKS=1 FAILURES=2 DISK_COUNT=5` must show that a rollback beside two failed members loses a write. With the witness rules it found nothing in 25 million states.

@@ -78,6 +78,10 @@ TEST_F(TakeoverTest, ReplicaStoresOnlyTheBallotThatItHasLastPromised) {
     // The replica may have promised any ballot that was chosen before its restart.
     co_await restart_server(gateway, disk);
     EXPECT_FALSE(co_await is_promised(*make_next_ballot(second)));
+    // The sweep has meanwhile stored a later ballot in block 0, but none in block 1.
+    const PrepareBlockRequest earlier_ballot{{}, 1, second};
+    EXPECT_GE(EVAC_CO_TRY(co_await call_replica(gateway, disk, generation, earlier_ballot)).promise,
+              second);
     co_return {};
   });
 }

@@ -267,6 +267,19 @@ TEST_F(ShortSetLossTest, AcceptedLossKeepsTheAcknowledgedWriteOfTheOmittedMember
   });
 }
 
+TEST_F(ShortSetLossTest, OmittedMemberAndARestartedOneWaitForTheOfflineMember) {
+  run_after_write([&](VolumeClient& client) -> Task<Result<void>> {
+    EXPECT_FALSE(co_await read_after_faults(client, [&](DiskId first, DiskId second) {
+      for (const DiskId disk : {first, second}) get_server(disk).stop_process(StopKind::power_loss);
+      get_image(first) = *old_image;
+      get_server(first).start_process();
+    }));
+    co_await expect_wait_for_disk(client, entry.current[1]);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_block()), kSecondValue);
+    co_return {};
+  });
+}
+
 TEST_F(ShortSetLossTest, KeepsTheValueAcrossAPowerLossWithOneRollback) {
   run_after_write([&](VolumeClient& client) -> Task<Result<void>> {
     const auto restart_servers = [&](DiskId first, DiskId second) {
