@@ -49,7 +49,8 @@ struct LoggedServer {
   Task<void> open_disk(Disk& disk) {
     while (!disk.store) {
       auto memory = std::make_unique<MemoryDevice>(
-          disk.image, MemoryDeviceOptions{.maximum_latency = 100us, .seed = get_random()()});
+          disk.image,
+          MemoryDeviceOptions{.maximum_latency = maximum_latency, .seed = get_random()()});
       memory->intercept_request = [&disk](bool is_write, uint64_t offset, uint64_t size) {
         return disk.intercept_request ? disk.intercept_request(is_write, offset, size)
                                       : Result<void>();
@@ -117,6 +118,8 @@ struct LoggedServer {
 
   VirtualRuntime runtime;
   WriteLogOptions options;
+  /// A power loss tears a write only during this part of its service time.
+  Duration maximum_latency = 100us;
   std::unique_ptr<WriteLog> log;
   std::deque<Disk> disks;
   uint64_t binding_counter = 0;

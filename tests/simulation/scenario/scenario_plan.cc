@@ -93,6 +93,10 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
   plan.trim_probability = draw_option(simulator, {0.1, 0.1, 0.6});
   plan.cancel_probability = draw_option(simulator, {0.0, 0.02, 0.2});
   plan.io_timeout = draw_option<Duration>(simulator, {300ms, 2s, 30s});
+  if (plan.layout.write_log && plan.io_timeout < 1s) {
+    // At the low limit, a burst of writes waits for several destaging rounds by design.
+    plan.layout.write_log->maximum_frame_count = WriteLogOptions().maximum_frame_count;
+  }
   plan.fault_phase = simulator.draw_duration(3s, 20s);
   plan.burst_period = plan.fault_phase / kBurstCount;
   plan.operator_interval = simulator.draw_duration(100ms, 2s);

@@ -80,6 +80,28 @@ TEST_F(WriteLogTest, DamagedAcknowledgedFrameIsCorruptAndDoesNotRevert) {
   }
 }
 
+TEST_F(WriteLogTest, TornFrameLeavesPreviousVersion) {
+  log_write(make_data_block(0, 4));
+  disks[kFlash].intercept_request = [&](bool, uint64_t, uint64_t) -> Result<void> {
+    disks[kFlash].inject_faults({.hang = Hang{}});
+    return {};
+  };
+  TaskScope writes;
+  std::optional<Result<void>> result;
+  writes.spawn(
+      internal::store_result(get_store().write_block(make_extent(0), make_data_block(0, 5),
+                                                     IoPriority::client, SpaceClass::client),
+                             result));
+  runtime.run_for(10ms);
+  ASSERT_FALSE(result);
+  writes.cancel_all();
+  disks[kFlash].intercept_request = {};
+  ASSERT_EQ(list_frames(disks[kFlash]).rbegin()->second.second.identity->version.minor, 5);
+  damage_flash({get_frame_offset(0) + kPageSize});
+  restart();
+  expect_block(0, 4);
+}
+
 TEST_F(WriteLogTest, DamagedMarkAloneLosesNothing) {
   log_write(make_data_block(0, 5));
   damage_flash({get_frame_offset(0)});
