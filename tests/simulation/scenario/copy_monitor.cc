@@ -84,7 +84,10 @@ bool CopyMonitor::is_fully_replicated() {
 }
 
 void CopyMonitor::clear_exemptions() {
-  for (auto& [uuid, disk] : disks_) disk.exempt_versions.reset();
+  for (auto& [uuid, disk] : disks_) {
+    disk.exempt_versions.reset();
+    disk.may_lose_log = false;
+  }
 }
 
 Result<void> CopyMonitor::check_space() const {
@@ -113,6 +116,7 @@ Result<void> CopyMonitor::check_space() const {
 void CopyMonitor::observe_open(BlockStore& store) {
   DiskContents& disk = disks_[store.get_uuid()];
   log_message(LogLevel::debug, "opened store: uuid={}", store.get_uuid());
+  if (disk.may_lose_log && store.is_salvaged()) exempt_disk(store.get_uuid());
   disk.store = &store;
   disk.is_lost = store.get_device().is_dead();
   check_all_blocks();

@@ -39,6 +39,8 @@ class CopyMonitor : public StoreObserver {
   void check_all_blocks();
 
   void exempt_disk(Uuid disk);
+  /// Exempts the disk if it opens as salvaged, because a fault has hit a host of its write log.
+  void permit_log_loss(Uuid disk) { disks_.at(disk).may_lose_log = true; }
   /// From now on the disk holds nothing, unless a store opens it again.
   void record_data_loss(Uuid disk);
   /// True if every block has three copies without the exemptions.
@@ -76,6 +78,7 @@ class CopyMonitor : public StoreObserver {
     /// Null while the disk is closed.
     BlockStore* store = nullptr;
     bool is_lost = false;
+    bool may_lose_log = false;
     /// What the store reported when it was closed.
     std::map<BlockAddress, Version> closed_versions;
     /// Present while the disk is exempt: the highest versions that it has reported.

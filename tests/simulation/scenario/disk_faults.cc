@@ -53,6 +53,7 @@ Task<void> DiskFaults::roll_back_disk() {
       log_message(LogLevel::debug, "fault: erasing the journal of {}", target.record.id);
       co_await restart_server(target, [&] { erase_journal(*target.slot->image); });
     } else {
+      exempt_log_users(target, /*is_altered=*/true);
       co_await restart_server(target, [&] { *target.slot->image = std::move(old_image); });
     }
     co_await wait_until_recorded(target, false);
@@ -130,12 +131,13 @@ void DiskFaults::record_data_loss(const Target& target) {
   exempt_log_users(target);
 }
 
-void DiskFaults::exempt_log_users(const Target& target) {
+void DiskFaults::exempt_log_users(const Target& target, bool is_altered) {
   if (!testbed_.plan.layout.write_log) return;
   for (const DiskSlot& slot : testbed_.cluster.get_slots()) {
     const DiskRecord* record = testbed_.find_record(slot);
     if (record != nullptr && slot.server_index == target.slot->server_index) {
-      testbed_.monitor.exempt_disk(record->uuid);
+      testbed_.monitor.permit_log_loss(record->uuid);
+      if (is_altered) testbed_.monitor.exempt_disk(record->uuid);
     }
   }
 }
@@ -190,7 +192,7 @@ Task<void> DiskFaults::hold_injection(const Target& target, FaultInjection injec
               target.record.id, injection.read_error_rate.value_or(0),
               injection.write_error_rate.value_or(0), injection.corruption_rate.value_or(0));
   testbed_.monitor.exempt_disk(target.record.uuid);
-  exempt_log_users(target);
+  exempt_log_users(target, /*is_altered=*/injection.corruption_rate.has_value());
   testbed_.cluster.inject_faults(*target.slot, injection);
   const ScopeExit heal([&] {
     testbed_.cluster.inject_faults(

@@ -34,8 +34,9 @@ class DiskFaults {
   };
 
   void record_data_loss(const Target& target);
-  /// The target can host a ring, whose loss rolls back the other disks of its server.
-  void exempt_log_users(const Target& target);
+  /// The target can host a ring of the other disks of its server. Its loss must make them salvaged.
+  /// Only a rollback or damage, which `is_altered` names, changes their blocks without that.
+  void exempt_log_users(const Target& target, bool is_altered = false);
   /// Chooses up to `count` different, registered disks that are alive.
   std::vector<Target> draw_targets(size_t count);
   Task<void> kill_targets(std::vector<Target> targets);

@@ -19,7 +19,6 @@ class CrashRun {
     server_.options.binding_lead_time = 1s;
     server_.options.stall_penalty = 1s;
     server_.options.replay_timeout = 1h;
-    server_.options.relocation_age = 1s;
     server_.options.destaging_interval = seed % 3 == 0 ? 200ms : 2s;
     server_.maximum_latency = seed % 4 == 1 ? 100us : 15ms;
     models_.resize(has_flash ? 2 : 3);

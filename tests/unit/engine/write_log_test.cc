@@ -177,11 +177,13 @@ TEST_F(WriteLogTest, HungDiskNeitherPinsRingNorLosesItsFrames) {
   bind_disk(1);
   disks[0].inject_faults({.hang = Hang{}});
   log_write(make_data_block(0, 5));
-  runtime.run_for(10s);
   for (uint64_t counter = 1; counter < 1000; ++counter) {
-    log_write(make_data_block(counter % 8, counter), 1);
+    const TimePoint start_time = get_now();
+    ASSERT_TRUE(write(1, make_data_block(counter % 8, counter)));
+    ASSERT_LT(get_now() - start_time, 200ms);
     runtime.run_for(20ms);
   }
+  EXPECT_GT(get_statistics(1).logged_write_count, 800);
   restart();
   expect_block(0, 5);
 }
@@ -197,10 +199,14 @@ TEST_F(WriteLogTest, DiskThatCannotDestageStopsAcknowledging) {
   expect_block(0, 5);
 }
 
-TEST_F(WriteLogTest, FullRingDelaysWritersWithoutBypass) {
+TEST_F(WriteLogTest, LimitOfFramesDelaysWritersWithoutBypass) {
+  options.maximum_frame_count = 16;
+  restart();
+  bind_disk(0);
   const uint64_t direct_count = get_statistics(0).direct_write_count;
   for (uint64_t counter = 1; counter < 1000; ++counter) {
     log_write(make_data_block(counter % 32, counter));
+    ASSERT_LE(get_statistics(0).dirty_block_count, 16);
   }
   EXPECT_EQ(get_statistics(0).direct_write_count, direct_count);
   restart();

@@ -13,6 +13,7 @@ namespace {
 
 /// A longer run would occupy the ring for longer than the seeks that it saves.
 constexpr size_t kMaximumLoggedBlocks = 7;
+constexpr uint64_t kRingShareDivisor = 3;
 constexpr Duration kLogPollInterval = 50ms;
 
 std::unexpected<Error> make_drop_error(ExtentId extent) {
@@ -182,8 +183,17 @@ bool DiskLog::can_log_block(BlockKey key, const Block& block) const {
 
 bool DiskLog::add_frames(ExtentId extent, std::span<const Block> blocks, SpaceClass space_class) {
   if (blocks.empty() || blocks.size() > kMaximumLoggedBlocks || is_overdue() ||
-      !metadata_.has_durable_join(extent) || bindings_.select_binding() == nullptr) {
+      !metadata_.has_durable_join(extent)) {
     return false;
+  }
+  const LogBindings::Binding* const binding = bindings_.select_binding();
+  if (binding == nullptr) return false;
+  // A small ring holds less than a burst, and one hung disk could fill it.
+  if (const uint64_t share = binding->ring->frame_count / kRingShareDivisor;
+      share < options_.maximum_frame_count) {
+    const size_t frame_count = writes_.get_frames().size() + blocks.size();
+    if (frame_count > share / 2) awaited_number_ = writes_.get_end_number();
+    if (frame_count > share) return false;
   }
   std::vector<bool> charges;
   for (const Block& block : blocks) {

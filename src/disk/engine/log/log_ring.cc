@@ -44,7 +44,7 @@ LogRing::LogRing(const Layout& layout, IoScheduler& scheduler, WriteLog& log, bo
       size_(layout.log_ring.value().slot_count),
       spare_count_(std::max(size_ / 8, kMinimumSpareCount)),
       handle_(std::make_shared<RingHandle>(layout.uuid, layout.is_log_device(),
-                                           layout.is_encrypted(), *this)) {
+                                           layout.is_encrypted(), size_, *this)) {
   log_.add_ring(handle_);
   tasks_.spawn(run_ring(is_new));
 }
@@ -203,7 +203,8 @@ Task<void> LogRing::run_monitor() {
       stall_ring(now - options_.stall_timeout);
     } else if (scheduler_.get_device().is_dead()) {
       stall_ring(now - options_.stall_timeout);
-    } else if (state_ == RingState::stalled && now >= rest_end_time_) {
+    } else if (state_ == RingState::stalled && now >= rest_end_time_ &&
+               (get_free_count() > spare_count_ || can_relocate())) {
       state_ = RingState::active;
       handle_->is_available = true;
     }
@@ -225,16 +226,14 @@ void LogRing::publish_fill_level() {
   handle_->is_full = get_free_count() <= spare_count_ + spare_count_ / 2;
 }
 
-bool LogRing::has_relocatable_frame() const {
-  if (get_free_count() < 2 || get_free_count() > 2 * spare_count_) return false;
-  const FrameId oldest = pins_.begin()->second;
-  return get_now() - streams_.at(oldest.stream).at(oldest.number).write_time >=
-         options_.relocation_age;
+bool LogRing::can_relocate() const {
+  return !previous_.is_relocation && get_free_count() >= 2 && get_free_count() <= spare_count_ &&
+         pins_.size() + 2 * spare_count_ <= size_;
 }
 
 bool LogRing::has_work() const {
-  return !previous_.identities.empty() || has_relocatable_frame() ||
-         (!queue_.empty() && get_free_count() > spare_count_) ||
+  return !previous_.identities.empty() ||
+         (!queue_.empty() && (get_free_count() > spare_count_ || can_relocate())) ||
          (!listing_promises_.empty() && get_free_count() > spare_count_ / 2);
 }
 
@@ -248,14 +247,13 @@ std::vector<Buffer> LogRing::start_request() {
   const uint64_t free_count = get_free_count();
   const uint64_t limit =
       std::min<uint64_t>({kMaximumRequestFrames, free_count - 1, size_ - next_sequence_ % size_});
+  current_.is_relocation = !queue_.empty() && can_relocate();
   for (const auto& [sequence, id] : pins_) {
-    Entry& entry = *find_entry(id);
-    if (free_count > 2 * spare_count_ || current_.identities.size() == limit ||
-        get_now() - entry.write_time < options_.relocation_age) {
+    if (!current_.is_relocation || current_.identities.size() == limit ||
+        sequence + size_ / 2 > next_sequence_) {
       break;
     }
-    entry.write_time = get_now();
-    add_frame(id, entry);
+    add_frame(id, *find_entry(id));
   }
   for (; !queue_.empty() && current_.identities.size() < limit &&
          free_count - current_.identities.size() > spare_count_;
@@ -264,7 +262,6 @@ std::vector<Buffer> LogRing::start_request() {
     Entry* const entry = find_entry(queue_.front().id);
     if (entry == nullptr) continue;
     entry->sequence = next_sequence_ + current_.identities.size();
-    entry->write_time = get_now();
     pins_[entry->sequence] = queue_.front().id;
     add_frame(queue_.front().id, *entry);
     current_.promises.push_back(std::move(queue_.front().promise));

@@ -43,7 +43,6 @@ class LogRing {
     LoggedBlock logged;
     /// 0 until the frame is sent.
     uint64_t sequence = 0;
-    TimePoint write_time;
   };
   /// The entries by frame number.
   using Stream = std::map<uint64_t, Entry>;
@@ -59,6 +58,7 @@ class LogRing {
   };
   struct Request {
     uint64_t start = 0;
+    bool is_relocation = false;
     std::vector<FrameIdentity> identities;
     /// Those of its frames, which succeed with the next request.
     std::vector<Promise<void>> promises;
@@ -79,7 +79,9 @@ class LogRing {
   }
   uint64_t get_free_count() const { return get_first_retained() + size_ - next_sequence_; }
   void publish_fill_level();
-  bool has_relocatable_frame() const;
+  /// True if the ring is full, and appending its oldest frames again would make room. So a disk
+  /// that cannot destage delays no other disk.
+  bool can_relocate() const;
   bool has_work() const;
   /// Moves frames into `current_`, and returns the pages of that request.
   std::vector<Buffer> start_request();

@@ -35,8 +35,6 @@ struct WriteLogOptions {
   Duration full_timeout = 4s;
   /// A ring rests for ten times the length of its stall, and at most for this time.
   Duration stall_penalty = 30s;
-  /// A ring that is filling appends its frames of this age again.
-  Duration relocation_age = 2500ms;
 
   /// A reopened ring waits this long for the disks that it lists.
   Duration replay_timeout = 5min;
@@ -50,10 +48,12 @@ class LogRing;
 
 /// Lets any thread reach a LogRing, and can outlive it.
 struct RingHandle : std::enable_shared_from_this<RingHandle> {
-  RingHandle(Uuid host_uuid, bool is_flash_device, bool is_encrypted_host, LogRing& log_ring)
+  RingHandle(Uuid host_uuid, bool is_flash_device, bool is_encrypted_host, uint64_t size,
+             LogRing& log_ring)
       : host(host_uuid),
         is_flash(is_flash_device),
         is_encrypted(is_encrypted_host),
+        frame_count(size),
         ring(&log_ring) {}
 
   bool is_usable() const { return is_available && is_eligible; }
@@ -75,6 +75,7 @@ struct RingHandle : std::enable_shared_from_this<RingHandle> {
   const Uuid host;
   const bool is_flash;
   const bool is_encrypted;
+  const uint64_t frame_count;
   std::atomic<bool> is_available = false;
   std::atomic<bool> is_eligible = true;
   /// Its disks should destage now.
