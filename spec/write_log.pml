@@ -68,7 +68,7 @@ mtype:property = { all_properties, no_reversion, no_resurrection, no_false_error
 /* The state after a prefix of the journal. */
 typedef Journal {
   byte version; byte contents; byte floor; byte first_replayed; byte first_uncancelled;
-  byte stream[RING_COUNT]; bool is_salvaged;
+  byte stream[RING_COUNT]; byte stream_position[RING_COUNT]; bool is_salvaged;
   /* Only for the properties: a drop or a reversion has ended the versions up to this one. */
   byte ended_version
 }
@@ -78,6 +78,7 @@ Journal journal[QUEUE_SIZE + 1];
 byte queued_count;
 #define DURABLE journal[0]
 #define APPENDED journal[queued_count]
+#define RELEASED journal[(HAS_RULE(release_after_commit) -> 0 : queued_count)]
 
 #define IDENTITY(stream, number, version) ((stream) * 64 + (number) * 8 + (version))
 typedef Header {
@@ -117,7 +118,9 @@ inline copy_journal(to, from) {
   to.version = from.version; to.contents = from.contents; to.floor = from.floor;
   to.first_replayed = from.first_replayed; to.first_uncancelled = from.first_uncancelled;
   to.is_salvaged = from.is_salvaged; to.ended_version = from.ended_version;
-  for (j : 0 .. RING_COUNT - 1) { to.stream[j] = from.stream[j] }
+  for (j : 0 .. RING_COUNT - 1) {
+    to.stream[j] = from.stream[j]; to.stream_position[j] = from.stream_position[j]
+  }
 }
 hidden Journal empty_journal;
 #define CAN_APPEND(count) (queued_count + (count) <= QUEUE_SIZE)
@@ -144,7 +147,8 @@ inline store_header(r, k) {
 inline start_request(r, limit, is_relocating) {
   last = rings[r].next_sequence;
   for (i : first_live .. frame_count - 1) {
-    WHEN(frames[i].ring == r && frames[i].sequence != 0 && frames[i].sequence < last,
+    WHEN(frames[i].ring == r && frames[i].sequence != 0 && frames[i].sequence < last &&
+         i >= RELEASED.stream_position[r],
          last = frames[i].sequence)
   }
   end = (HAS_RULE(ring_keeps_live_frames) -> last : rings[r].next_sequence) + RING_SIZE;
@@ -217,7 +221,7 @@ inline replay_ring(r) {
     WHEN(identity == 255 && HAS_RULE(unknown_frame_loses_log), is_lost = true);
     j = identity % 8;
     WHEN(identity != 255 && identity / 64 == DURABLE.stream[r] &&
-         (identity / 8 % 8 >= DURABLE.first_replayed || !HAS_RULE(replay_from_position)) &&
+         (identity / 8 % 8 >= DURABLE.stream_position[r] || !HAS_RULE(replay_from_position)) &&
          identity / 8 % 8 >= DURABLE.first_uncancelled &&
          (IS_NEWER(j) || (j == APPENDED.version && APPENDED.contents == LOST && !is_damaged) ||
           !HAS_RULE(replay_if_newer)),
@@ -310,6 +314,19 @@ inline write_directly(new_contents) {
   APPENDED.version = last_version; APPENDED.contents = new_contents
 }
 
+/* The disk's position is `last`. A stream's position passes the frames of other rings. */
+inline append_positions() {
+  append_record(); APPENDED.first_replayed = last;
+  for (j : 0 .. RING_COUNT - 1) {
+    s = last;
+    for (i : last .. frame_count - 1) {
+      WHEN(s == i && (frames[i].state == STORED || frames[i].ring != j), s++)
+    }
+    APPENDED.stream_position[j] = s
+  }
+  skip
+}
+
 /* Stores the frames in `from_state`, and appends the replay position. */
 inline destage_frames(from_state) {
   last = first_live; end = 0;
@@ -317,9 +334,10 @@ inline destage_frames(from_state) {
     WHEN(frames[i].state == from_state, frames[i].state = STORED; end = frames[i].version);
     WHEN(last == i && frames[i].state == STORED, last++)
   }
-  WHEN(!HAS_RULE(position_after_records), append_record(); APPENDED.first_replayed = last);
+  WHEN(!HAS_RULE(position_after_records), append_positions());
   WHEN(IS_NEWER(end), append_record(); APPENDED.version = end; APPENDED.contents = DATA);
-  WHEN(APPENDED.first_replayed < last, append_record(); APPENDED.first_replayed = last)
+  WHEN(HAS_RULE(position_after_records) && (end != 0 || APPENDED.first_replayed < last),
+       append_positions())
 }
 
 active proctype run_steps() {
@@ -344,9 +362,7 @@ end_of_steps:
             acknowledge(DURABLE.version, DURABLE.contents != HOLE))
      }
   :: d_step {
-       is_open ->
-       first_live = (HAS_RULE(release_after_commit) -> DURABLE.first_replayed
-                                                     : APPENDED.first_replayed)
+       is_open -> first_live = RELEASED.first_replayed
      }
   /* A trim, and a ballot. */
   :: d_step { CAN_OPERATE -> write_directly(HOLE) }
@@ -397,7 +413,7 @@ end_of_steps:
        CHECK(no_resurrection, APPENDED.version == 0 || APPENDED.version > DURABLE.ended_version);
        CHECK(no_false_error, has_fault || (!is_lost && APPENDED.contents != LOST));
        append_record(); APPENDED.first_replayed = 0; APPENDED.first_uncancelled = 0;
-       for (i : 0 .. RING_COUNT - 1) { APPENDED.stream[i] = 0 }
+       for (i : 0 .. RING_COUNT - 1) { APPENDED.stream[i] = 0; APPENDED.stream_position[i] = 0 }
        skip
      }
   :: d_step { !is_open && is_replayed && queued_count == 0 && crash_count < CRASHES -> is_open = true }

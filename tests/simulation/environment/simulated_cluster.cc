@@ -47,6 +47,15 @@ void SimulatedCluster::inject_faults(DiskSlot& slot, const FaultInjection& injec
   if (!temporary) servers_[slot.server_index].schedule_round();
 }
 
+Task<void> SimulatedCluster::stop_write_log(size_t server_index) {
+  for (; layout_.write_log; co_await sleep_for(10ms)) {
+    const auto log = write_logs_.find(server_index);
+    if (log == write_logs_.end()) continue;
+    log->second->request_stop();
+    if (!log->second->has_bindings()) co_return;
+  }
+}
+
 void SimulatedCluster::replace_disk(DiskSlot& slot) {
   EVAC_CHECK(slot.device == nullptr);
   slot.image = std::make_shared<MemoryDisk>(layout_.disk_size);
@@ -94,8 +103,9 @@ Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) 
                  ? survey.get_ring_timeout(host) / 10
                  : 1h;
     };
-    context.write_log = &write_log.emplace(*log_options);
+    context.write_log = write_logs_[index] = &write_log.emplace(*log_options);
   }
+  const ScopeExit erase_log([&] { write_logs_.erase(index); });
   TaskScope shards;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
     options.listen_address = get_shard_address(options.server, options.shard_index);

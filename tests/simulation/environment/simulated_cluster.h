@@ -82,6 +82,8 @@ class SimulatedCluster {
   void inject_faults(DiskSlot& slot, const FaultInjection& injection);
   /// Deletes the disk file of a stopped server.
   void replace_disk(DiskSlot& slot);
+  /// Waits until the server runs and its open disks are self-contained, as a clean stop does.
+  Task<void> stop_write_log(size_t server_index);
 
  private:
   Task<void> run_controller_process(Network& network, size_t index);
@@ -100,6 +102,8 @@ class SimulatedCluster {
   MapDatabase& database_;
   ClusterLayout layout_;
   StoreWrapper wrap_store_;
+  /// Of the running servers, by index.
+  std::map<size_t, WriteLog*> write_logs_;
   std::vector<std::string> controller_addresses_;
   std::deque<DiskSlot> slots_;
   std::map<std::string, MemoryStateDirectory> state_directories_;

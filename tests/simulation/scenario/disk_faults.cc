@@ -66,6 +66,8 @@ Task<void> DiskFaults::swap_disks() {
   if (targets.size() < 2) co_return;
   log_message(LogLevel::debug, "fault: swapping {} and {}", targets[0].record.id,
               targets[1].record.id);
+  // Two servers that both lose their log would be two faults, after which an extent can wait.
+  co_await testbed_.cluster.stop_write_log(targets[1].slot->server_index);
   for (const Target& target : targets) exempt_log_users(target);
   TaskScope restarts;
   restarts.spawn(restart_server(targets[0], [] {}));

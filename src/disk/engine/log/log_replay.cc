@@ -8,8 +8,8 @@ namespace {
 
 constexpr Duration kRingPollInterval = 20ms;
 
-Task<RecoveredStream> fetch_stream(LogBinding binding, WriteLog& log) {
-  for (const TimePoint start_time = get_now();; co_await sleep_for(kRingPollInterval)) {
+Task<RecoveredStream> fetch_stream(LogBinding binding, WriteLog& log, TimePoint start_time) {
+  for (;; co_await sleep_for(kRingPollInterval)) {
     const Duration remaining_time =
         start_time + log.get_options().get_ring_timeout(binding.host) - get_now();
     if (const std::shared_ptr<RingHandle> ring = log.find_ring(binding.host)) {
@@ -25,10 +25,11 @@ Task<RecoveredStream> fetch_stream(LogBinding binding, WriteLog& log) {
 }  // namespace
 
 Task<ReplayedFrames> fetch_logged_frames(LogState state, WriteLog* log) {
+  const TimePoint start_time = get_now();
   ReplayedFrames frames;
   for (const LogBinding& binding : state.position.bindings) {
     RecoveredStream stream{.is_lost = true};
-    if (log != nullptr) stream = co_await fetch_stream(binding, *log);
+    if (log != nullptr) stream = co_await fetch_stream(binding, *log, start_time);
     if (stream.is_lost) {
       log_message(LogLevel::error, "a ring of the write log is lost: host_uuid={}", binding.host);
     }

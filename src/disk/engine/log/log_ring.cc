@@ -20,7 +20,8 @@ constexpr int64_t kRestTimeFactor = 10;
 
 std::optional<SlotRange> plan_ring(const Layout& layout, const SlotAllocator& allocator,
                                    bool is_rotational, const WriteLogOptions& options) {
-  uint64_t size = std::min<uint64_t>(layout.slot_count / 8 * 7, kMaximumFlashRingBytes / kSlotSize);
+  uint64_t size =
+      std::min<uint64_t>(uint64_t{layout.slot_count} / 8 * 7, kMaximumFlashRingBytes / kSlotSize);
   if (!layout.is_log_device()) {
     size = std::min<uint64_t>(layout.slot_count / options.ring_slot_divisor,
                               kMaximumHardDiskRingBytes / kSlotSize);
@@ -199,9 +200,8 @@ Task<void> LogRing::run_monitor() {
     const TimePoint now = get_now();
     if (request_time_ && now - *request_time_ >= options_.stall_timeout) {
       stall_ring(*request_time_);
-    } else if (!queue_.empty() && now - queue_.front().arrival_time >= options_.full_timeout) {
-      stall_ring(now - options_.stall_timeout);
-    } else if (scheduler_.get_device().is_dead()) {
+    } else if (scheduler_.get_device().is_dead() ||
+               (!queue_.empty() && now - queue_.front().arrival_time >= options_.full_timeout)) {
       stall_ring(now - options_.stall_timeout);
     } else if (state_ == RingState::stalled && now >= rest_end_time_ &&
                (get_free_count() > spare_count_ || can_relocate())) {

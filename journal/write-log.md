@@ -1,0 +1,77 @@
+# A write log for each server
+
+**Problem.** In release 0.3 a write takes three seeks: its slot and both journal copies. At the reference load that leaves a `nearline` disk
+3.6 to 4.4 MB/s for a drain, with a write p99 of 200 ms. The commit cannot simply be dropped: after one request, a torn write and a damaged
+acknowledged one have the same bytes, and [that made an acknowledged write revert](journal-11-damaged-write-reverts.md).
+The published rate of 6.7 was wrong too. It counted flushed blocks in a drain that was cut off before most read-backs.
+
+## The write path
+
+Simulated at the reference load, one seed each. Real processes reach about 0.85 of these rates.
+
+| Option | MB/s | Write p99 idle; storm (ms) | Verdict |
+|---|---|---|---|
+| 0.3 | 6.3 | 185; 200 | |
+| Writes appended to the copy's stream | 7.4 | 185; 180 | The commits dominate. |
+| One request per write, with a tag in each sector | 12.4 | 53; 63 | A new slot format, and one lost sector write reverts a copy. |
+| That, appended to the copy's stream | 18.5 | 53; 53 | Shares nothing with a flash path. |
+| Only the journal on flash | 12.2 | 53; 62 | Its loss needs a scan of 20 disks. |
+| **A log on one hard disk in 20** | 21.7 | 42; 46 | One mechanism for both kinds of server |
+| **A log on flash** | 23.0 | 1.1; 1.1 | |
+| Those two without spill zones | 11.2; 12.5 | | The log alone gains mostly latency. |
+| Hours of dirty data on flash | 23.6 | | A lost device would roll 20 disks back by hours, for 3%. |
+| A permanent log structure | | | A study would take 4.8 to 5.9 s instead of 0.6 (reasoned). |
+
+The roofline, without the seeks back to a copy, is 31.9 and 34.2. A prototype without recovery measured 16.6 and 17.2 to the last cutover, in one run each.
+
+## Where logged blocks live
+
+| Option | Verdict |
+|---|---|
+| In the index, with a claimed slot, as in the prototype | Checkpoints must substitute the former entry, copies must compare versions at their commit, and overwritten blocks leave holes in a spilled run. |
+| A `put` record at once, and only the data in the log | A lost log leaves records of slots that were never written. No table shows that damage. |
+| **An overlay in front of the unchanged index** | Every invariant of the journal stays. The catalog's queries merge a few frames, and the slot is chosen at destaging. |
+
+A replay is write-if-newer, so four operations can conflict with it. A floor, a reversion and a change of version wait for the release of their frames.
+A drop cannot wait, so its record carries a frame number. A separate record would not be atomic with it.
+
+**The first write to an extent is direct.** In 0.3, a write's commit also stored the extent's entry and the map revision. Without them, a restarted new
+member would take its replayed blocks for those of a former membership, and drop them. A revision in each frame has the opposite flaw: it would become
+durable before the drops that precede it.
+
+## Rotation
+
+| Option | Verdict |
+|---|---|
+| One log whose headers name the next disk, with turns of 1 s over all disks | Needs a handover protocol, a repetition of identities at each turn, and a rule for the late write of a hung host. |
+| Independent rings, each disk bound to all of them | Any disk that dies in a power cut would salvage the whole server. |
+| Independent rings, turns of 1 s over all disks | 40 requests a second only for listing streams (reasoned). |
+| One fixed host, or turns of 10 s | The host must destage in its turn, about 70 ms every 2 s, which a tenth of all writes would meet (reasoned). It has no standby. |
+| **Independent rings, two alternating hosts, one replaced every 15 s** | A change of flash device, a stall and the rotation are all the same rebinding. A crash depends on two rings, briefly three. |
+
+## What failed
+
+The crash tests of the engine passed at the first attempt. Every fault below was one of liveness, and the cluster simulation or real processes found it.
+With the log switched off, 400 of its seeds had no timeout, which showed that the log was the cause.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 21 of 639 seeds had a write timeout | First guess: two full rings wait for each other, because one replay position covers both. That deadlock is real, but its fix changed nothing: 9 of 400 before and after. | A position for each stream |
+| The same | The destager shared the copies' flush, which keeps 300 ms from the previous one. A disk at its limit got one round in that time. | Its own flush when writers wait: 1 of 400 |
+| Under overload, the rings of a server stalled one after another | The ring queued behind all overdue reads, and shared a fairness account with urgent destaging. Each stall sent writes to the direct path, which added load. | The ring yields to one client at a time. |
+| Writes waited 2 s beside a dead disk | Its frames were relocated only at an age of 2.5 s, and a small ring laps sooner. | A full ring relocates at once. A disk gets at most a third of a small ring. |
+| Spin showed false errors in four safe searches | A `hidden` index variable outside a `d_step` corrupted the backtracking. | The model, not the design |
+
+Evicting a hung disk's frames would be simpler than relocating them. But an overloaded disk looks the same, and its acknowledged writes would then not be durable.
+
+The model has no counterexample for the jump of two laps at a restart, because the repair of headers covers it. The jump stays for a header that
+is unreadable in the scan and readable later.
+
+## Costs and limits
+
+- `src/disk/engine/log` has about 2,000 lines. The direct path stays, for SSDs, copies and long runs.
+- A server that crashes and loses a host has all its bound disks salvaged. Swapping disks between two crashed servers can so leave an extent
+  waiting for `accept-salvage`; two seeds did that. A clean stop avoids it.
+- A disk that dies while bound keeps its rings read-only for 5 minutes after the next restart. Other rings serve meanwhile.
+- Rings are verified at each opening, and not by the scrubber.
+- The cluster simulation has only hard-disk rings. Flash rings are covered by the engine's crash tests and on real processes.
