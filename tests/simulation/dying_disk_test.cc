@@ -165,9 +165,7 @@ TEST_F(DyingDiskTest, DrainEndsBesideMemberThatCannotReachItself) {
     EVAC_CO_TRY(co_await create_filled_extent(client));
     Machine& member = get_server(entry.current[0]);
     member.stop_process(StopKind::kill);
-    for (const Machine& server : cluster.get_servers()) {
-      fabric.block_link(server.get_host(), member.get_host());
-    }
+    fabric.block_link(member.get_host(), member.get_host());
     member.start_process();
     co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await change_disks(client, DiskAction::drain, {entry.current[1]}));

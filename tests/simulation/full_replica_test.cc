@@ -171,6 +171,11 @@ TEST_F(FullReplicaTest, NewClientLearnsOfFullDisksFromTheMap) {
     EVAC_CO_TRY(co_await fill_disks(client));
     co_await sleep_for(1s);
     VolumeClient other_client(*client_network, {.controllers = cluster.get_controller_addresses()});
+    DiskDirectory& directory = other_client.get_directory();
+    co_await directory.refresh_locations(entry.get_members());
+    for (const DiskId disk : entry.current) {
+      EXPECT_EQ(directory.may_be_full(disk), disk != find_large_disk());
+    }
     const auto volume = EVAC_CO_TRY(co_await other_client.open_volume("volume"));
     EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, kFittingBlockCount, kRefusedBlockCount)),
               0);
@@ -196,14 +201,16 @@ TEST_F(FullReplicaTest, TrimThatIsQueuedBetweenRefusedWritesSucceeds) {
     const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
     constexpr uint64_t kOffset = uint64_t{kFittingBlockCount} * kBlockSize;
     for (const uint64_t trimmed_bytes : {uint64_t{kBlockSize}, uint64_t{kPageSize}}) {
-      std::vector<Task<Result<void>>> requests;
-      requests.push_back(volume->write(kOffset, make_block(2)));
-      requests.push_back(volume->write(kOffset, make_block(3)));
-      requests.push_back(volume->write_zeroes(kOffset, trimmed_bytes));
-      requests.push_back(volume->write(kOffset, make_block(4)));
-      const std::vector<Result<void>> results = co_await wait_for_all(std::move(requests));
-      EXPECT_TRUE(results[2]);
-      EXPECT_EQ(std::ranges::count_if(results, &Result<void>::has_value), 1);
+      // The first write is retried for 600 ms, so the other two requests form one batch.
+      TaskScope writes;
+      const auto write_after = [&](Duration delay) -> Task<void> {
+        co_await sleep_for(delay);
+        EXPECT_EQ((co_await write_burst(*volume, kFittingBlockCount, 1)).value_or(1), 0);
+      };
+      for (const Duration delay : {0ms, 200ms}) writes.spawn(write_after(delay));
+      co_await sleep_for(100ms);
+      EXPECT_TRUE(co_await volume->write_zeroes(kOffset, trimmed_bytes));
+      co_await writes.join();
     }
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 0);
     co_return {};
