@@ -8,8 +8,9 @@ if(NOT EVAC_SANITIZERS)
   target_link_libraries(evac_fake PUBLIC ${MIMALLOC_LIBRARY})
 endif()
 
-add_executable(map_load EXCLUDE_FROM_ALL map/map_load.cc map/client_load.cc map/shard_load.cc)
-target_link_libraries(map_load evac_fake evac_client)
+add_executable(map_load EXCLUDE_FROM_ALL map/map_load.cc map/client_load.cc map/map_fill.cc
+               map/shard_load.cc)
+target_link_libraries(map_load evac_fake evac_client evac_etcd)
 
 add_library(evac_fleet_model STATIC EXCLUDE_FROM_ALL fleet/disk_model.cc fleet/model_cluster.cc)
 target_link_libraries(evac_fleet_model PUBLIC evac_fake evac_simulation)

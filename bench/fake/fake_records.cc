@@ -11,13 +11,13 @@ void FakeRecords::apply_update(const HeartbeatRequest::Response& update) {
   revision_ = update.revision;
   grouping_ = {update.copies->disk_group_count, update.copies->has_shuffled_groups};
   for (const RecordCopy& copy : update.copies->records) records_[copy.key] = copy;
-  if (update.is_snapshot) entries_.clear();
+  if (update.has_snapshot()) entries_.clear();
   for (const auto& [uuid, id] : ids_) {
     auto& entries = entries_[id];
     for (const auto& [extent, entry] : update.extents) {
       if (entry && entry->has_member(id)) {
         entries[extent] = encode_value(*entry);
-      } else if (!update.is_snapshot) {
+      } else if (!update.has_snapshot()) {
         entries.erase(extent);
       }
     }

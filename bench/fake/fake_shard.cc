@@ -135,7 +135,7 @@ class Shard {
   }
 
   void apply_update(const HeartbeatRequest::Response& update) {
-    counters_.snapshot_count += update.is_snapshot ? 1 : 0;
+    counters_.snapshot_count += update.has_snapshot() ? 1 : 0;
     if (update.revision < revision_) return;
     counters_.started_count += std::exchange(is_loaded_, true) ? 0 : 1;
     if (options_.keeps_records) records_.apply_update(update);

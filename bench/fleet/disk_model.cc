@@ -109,7 +109,7 @@ void DiskModel::end_admission(Copy& copy) {
 /// Like a storage server, turns to another member if the preferred one supplies no data.
 bool DiskModel::select_source(Copy& copy) const {
   if (is_working(copy.source)) return true;
-  for (const DiskId disk : map_.find_entry(copy.extent)->current) {
+  for (const DiskId disk : auto(map_.find_entry(copy.extent)->current)) {
     if (is_working(disk)) copy.source = disk;
   }
   return is_working(copy.source);

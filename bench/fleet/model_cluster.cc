@@ -31,10 +31,10 @@ void ModelCluster::apply_change(const KeyValue& change, Revision revision) {
     ExtentId extent = *parse_page_key(change.key);
     for (const ExtentPage page = *decode_record<ExtentPage>(*change.value);
          const ExtentEntry& after : page) {
-      const ExtentEntry* before = map_.find_entry(extent);
+      const FoundEntry before = map_.find_entry(extent);
       if (before == nullptr || before->epoch != after.epoch) {
-        if (entry_observer_) entry_observer_(extent, before, after);
-        model_.change_entry(extent, before, after);
+        if (entry_observer_) entry_observer_(extent, before.get(), after);
+        model_.change_entry(extent, before.get(), after);
       }
       ++extent.index;
     }

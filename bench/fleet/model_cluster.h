@@ -48,7 +48,7 @@ class ModelCluster {
   /// Calls `visitor(extent, entry)` for every extent.
   void visit_extents(auto visitor) const {
     for (const auto& [volume, record] : map_.get_volumes()) {
-      for (ExtentId extent{volume, 0}; const ExtentEntry* entry = map_.find_entry(extent);
+      for (ExtentId extent{volume, 0}; const FoundEntry entry = map_.find_entry(extent);
            ++extent.index) {
         visitor(extent, *entry);
       }

@@ -1,10 +1,11 @@
 #include <cmath>
 
-#include "client/extent_cache.h"
+#include "client/latency_reporter.h"
+#include "client/volume_client.h"
 #include "map/map_load.h"
 #include "net/tcp.h"
 #include "protocol/admin_messages.h"
-#include "protocol/ownership_messages.h"
+#include "protocol/client_messages.h"
 
 namespace evac::map_load {
 namespace {
@@ -59,10 +60,19 @@ std::deque<Client> create_clients(Network& network, const Options& options) {
   return clients;
 }
 
-std::string make_volume_name(size_t index) { return fmt::format("volume-{}", index); }
+Task<Result<std::vector<VolumeId>>> list_volume_ids(Client& client, const Options& options) {
+  const auto listed = EVAC_CO_TRY(co_await client.controllers.call(ListVolumesRequest{}, kTimeout));
+  std::vector<VolumeId> ids;
+  for (const VolumeRecord& volume : listed.volumes) {
+    if (volume.size_bytes >= options.extents_per_volume * kGiB) ids.push_back(volume.id);
+  }
+  if (!ids.empty()) co_return ids;
+  co_return make_error(ErrorCode::not_found, "no volume has {} extents",
+                       options.extents_per_volume);
+}
 
-ExtentId draw_extent(const Options& options) {
-  return {VolumeId{static_cast<uint32_t>(get_random().draw_below(options.volume_count)) + 1},
+ExtentId draw_extent(const std::vector<VolumeId>& volumes, const Options& options) {
+  return {volumes[get_random().draw_below(volumes.size())],
           static_cast<uint32_t>(get_random().draw_below(options.extents_per_volume))};
 }
 
@@ -96,25 +106,12 @@ Task<void> time_lookup(Client& client, ExtentId extent, TimePoint start_time,
                                 kBlockSize);
 }
 
-/// Sends what VolumeClient::open_volume and a first write send, with the same timeouts.
-Task<Result<void>> start_client(Client& client, const Options& options, size_t index) {
-  const auto opened = EVAC_CO_TRY(co_await client.controllers.call(
-      OpenVolumeRequest{.name = make_volume_name(get_random().draw_below(options.volume_count))}));
-  const uint32_t count = std::min(options.extents_per_volume, LookupExtentsRequest::kMaximumCount);
-  for (const TimePoint deadline = get_now() + kTimeout;;) {
-    const auto response =
-        co_await look_up_entries(client, {opened.volume.id, 0}, count, kLookupTimeout);
-    if (response) break;
-    if (!is_transient(response.error().code) || get_now() > deadline) {
-      co_return std::unexpected(response.error());
-    }
-  }
-  const SessionHeader header{opened.volume.id, make_session_token(opened.volume),
-                             get_random().draw_uuid()};
-  EVAC_CO_TRY(co_await client.controllers.call(
-      ActivateSessionRequest{header, opened.volume.generation, true}));
-  if (index % 10 == 0) EVAC_CO_TRY(co_await client.controllers.call(ClaimVolumeRequest{header}));
-  co_return {};
+/// Does what a gateway does before the first write of a connection.
+Task<Result<void>> attach_volume(VolumeClient& client, std::string name,
+                                 std::vector<std::shared_ptr<Volume>>& volumes) {
+  const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await client.open_volume(std::move(name)));
+  volumes.push_back(volume);
+  co_return co_await volume->acquire_writer();
 }
 
 Task<void> time_replacement(Client& client, ExtentId extent, Recording& recording) {
@@ -135,21 +132,24 @@ Task<void> time_replacement(Client& client, ExtentId extent, Recording& recordin
 Task<Result<void>> create_volumes(const Options& options) {
   TcpNetwork network;
   Client client(network, options);
-  // One controller, because concurrent creations conflict.
-  RpcClient& controller = *client.controllers.get_connections().front();
-  for (size_t index = 0; index < options.volume_count; ++index) {
-    const CreateVolumeRequest request{make_volume_name(index), options.extents_per_volume * kGiB,
-                                      false, get_random().draw_uuid()};
-    if (!co_await controller.call(request)) {
-      EVAC_CO_TRY(co_await client.controllers.call(request, kTimeout));
-    }
-  }
+  Recording recording;
+  EVAC_CO_TRY(co_await run_concurrently(
+      options.volume_count, options.client_count, [&](size_t index) -> Task<Result<void>> {
+        const TimePoint start_time = get_now();
+        const CreateVolumeRequest request{make_volume_name(options.first_volume + index),
+                                          options.extents_per_volume * kGiB, false,
+                                          get_random().draw_uuid()};
+        recording.record_result(start_time, co_await client.controllers.call(request, kTimeout));
+        co_return {};
+      }));
+  recording.print();
   co_return {};
 }
 
 Task<Result<void>> send_lookups(const Options& options) {
   TcpNetwork network;
   std::deque<Client> clients = create_clients(network, options);
+  const auto volumes = EVAC_CO_TRY(co_await list_volume_ids(clients[0], options));
   Recording recording;
   TaskScope lookups;
   const TimePoint end_time = get_now() + from_seconds(options.duration_seconds);
@@ -157,35 +157,42 @@ Task<Result<void>> send_lookups(const Options& options) {
        time += from_seconds(-std::log1p(-get_random().draw_fraction()) / options.lookup_rate)) {
     if (time > get_now()) co_await sleep_until(time);
     lookups.spawn(time_lookup(clients[get_random().draw_below(clients.size())],
-                              draw_extent(options), time, recording));
+                              draw_extent(volumes, options), time, recording));
   }
   co_await lookups.join();
   recording.print();
   co_return {};
 }
 
-Task<Result<void>> reconnect_clients(const Options& options) {
+Task<Result<void>> attach_clients(const Options& options) {
   TcpNetwork network;
-  std::deque<Client> clients = create_clients(network, options);
+  std::deque<VolumeClient> clients;
+  while (clients.size() < options.client_count) {
+    clients.emplace_back(network, VolumeClientOptions{options.controllers});
+  }
+  std::vector<std::shared_ptr<Volume>> volumes;
   Recording recording;
   const TimePoint start_time = get_now();
   EVAC_CO_TRY(co_await run_concurrently(
       clients.size(), clients.size(), [&](size_t index) -> Task<Result<void>> {
-        recording.record_result(start_time, co_await start_client(clients[index], options, index));
+        const std::string name = make_volume_name(options.first_volume + index);
+        recording.record_result(start_time, co_await attach_volume(clients[index], name, volumes));
         co_return {};
       }));
   recording.print();
+  co_await sleep_until(TimePoint::max());
   co_return {};
 }
 
 Task<Result<void>> replace_replicas(const Options& options) {
   TcpNetwork network;
   Client client(network, options);
+  const auto volumes = EVAC_CO_TRY(co_await list_volume_ids(client, options));
   Recording recording;
   TaskScope replacements;
   for (const TimePoint end_time = get_now() + from_seconds(options.duration_seconds);
        get_now() < end_time; co_await sleep_for(100ms)) {
-    replacements.spawn(time_replacement(client, draw_extent(options), recording));
+    replacements.spawn(time_replacement(client, draw_extent(volumes, options), recording));
   }
   co_await replacements.join();
   recording.print();

@@ -18,11 +18,8 @@ int main(int argument_count, char** arguments) {
   using namespace evac;
   using namespace evac::map_load;
   const std::map<std::string, Task<Result<void>> (*)(const Options&)> loads = {
-      {"servers", run_servers},
-      {"volumes", create_volumes},
-      {"lookups", send_lookups},
-      {"reconnect", reconnect_clients},
-      {"replace", replace_replicas}};
+      {"servers", run_servers},   {"volumes", create_volumes}, {"lookups", send_lookups},
+      {"attach", attach_clients}, {"fill", fill_map},          {"replace", replace_replicas}};
   std::string load;
   Options options;
   CLI::App parser("One load of the map benchmark; see bench/map/run.py");
@@ -34,6 +31,9 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--shard-port", options.shard_port);
   parser.add_option("--copy-rate", options.copy_rate);
   parser.add_flag("--keeps-records", options.keeps_records);
+  parser.add_option("--etcd", options.etcd)->delimiter(',');
+  parser.add_option("--moved-share", options.moved_share);
+  parser.add_option("--first-volume", options.first_volume);
   parser.add_option("--volume-count", options.volume_count);
   parser.add_option("--extents-per-volume", options.extents_per_volume);
   parser.add_option("--client-count", options.client_count);

@@ -6,12 +6,14 @@ import itertools
 import json
 import math
 import os
+import random
 import resource
 import shutil
 import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from harness.cluster import JsonObject
@@ -129,38 +131,82 @@ def measure_cutovers(service: MapService) -> JsonObject:
 
 
 def measure_failover(service: MapService) -> JsonObject:
-    """Kills the leader during a storm, and starts it again."""
+    """Flags many disks at once. Then kills the leader, and starts it again."""
     storm = RollingStorm(service)
-    storm.continue_storm()
-    time.sleep(5)
+    flagged_count = service.options.flagged_count
+    numbers = random.Random(1).sample(range(1, storm.disk_count + 1), flagged_count)
+    storm.batches.append([f"disk-{number}" for number in numbers])
+    service.run_json("disk", "drain", *storm.batches[0])
+    start_total = storm.read_status()["cutovers_total"]
+    start_time = time.monotonic()
+    while time.monotonic() < start_time + service.options.storm_seconds:
+        time.sleep(3)
+        cutover_count = storm.read_status()["cutovers_total"] - start_total
+    cutover_rate = round(60 * cutover_count / (time.monotonic() - start_time))
+    status_seconds = round(max(storm.status_seconds), 2)
     leader = storm.read_status()["leader"]
     snapshot_count = service.get_shard_counter("snapshot_count")
     election_count = service.count_log_lines("elected as leader")
     service.kill_processes(leader)
     election = measure_wait(lambda: service.count_log_lines("elected as leader") > election_count)
     total = storm.read_status()["cutovers_total"]
+    first_status_seconds = storm.status_seconds[-1]
     resumption = measure_wait(lambda: storm.read_status()["cutovers_total"] > total)
     service.start_role(leader)
     start = measure_wait(lambda: service.run_json("status", controller_index=int(leader[-1])))
     storm.end_storm()
     return {
+        "cutovers_per_minute": cutover_rate,
+        "status_max_seconds": status_seconds,
         "election_seconds": election,
-        "first_cutover_seconds": round(election + storm.status_seconds[3] + resumption, 2),
+        "first_cutover_seconds": round(election + first_status_seconds + resumption, 2),
         "start_seconds": start,
         "snapshot_count": service.get_shard_counter("snapshot_count") - snapshot_count,
     }
 
 
-def measure_reconnection(service: MapService) -> JsonObject:
-    service.start_load("replace", "replace", duration_seconds=10)
-    time.sleep(0.5)
-    client_count = service.options.cold_client_count // CLIENT_PROCESS_COUNT
+def measure_creations(service: MapService) -> JsonObject:
+    """Creates volumes of 16 GiB, 64 at a time."""
+    volume_count = service.options.creation_count
+    revision = service.get_etcd_revision()
+    first_volume = len(service.run_json("volume", "list"))
+    start_time = time.monotonic()
+    service.start_load(
+        "volumes",
+        "volumes",
+        first_volume=first_volume,
+        volume_count=volume_count,
+        extents_per_volume=16,
+        client_count=64,
+    )
+    creations = summarize_recordings(service.wait_for_loads("volumes"))
+    rate = round(volume_count / (time.monotonic() - start_time))
+    commit_count = service.get_etcd_revision() - revision
+    return {"creations_per_second": rate, "creations": creations, "commits": commit_count}
+
+
+def measure_attachments(service: MapService) -> JsonObject:
+    """Starts all clients at once. Those of an earlier phase are killed first, as in a crash."""
+    service.kill_processes("clients")
+    revision = service.get_etcd_revision()
+    client_count = service.options.attached_client_count // CLIENT_PROCESS_COUNT
     for index in range(CLIENT_PROCESS_COUNT):
-        service.start_load(f"reconnect-{index}", "reconnect", client_count=client_count)
+        service.start_load(
+            f"clients-{index}",
+            "attach",
+            first_volume=index * client_count,
+            client_count=client_count,
+        )
+    measure_wait(lambda: len(service.read_last_lines("clients")) == CLIENT_PROCESS_COUNT)
     return {
-        "clients": summarize_recordings(service.wait_for_loads("reconnect")),
-        "replacements": summarize_recordings(service.wait_for_loads("replace")),
+        "clients": summarize_recordings(service.read_last_lines("clients")),
+        "commits": service.get_etcd_revision() - revision,
     }
+
+
+def measure_detachment(service: MapService) -> JsonObject:
+    service.kill_processes("clients")
+    return measure_idle(service)
 
 
 def measure_server_start(service: MapService) -> JsonObject:
@@ -197,18 +243,46 @@ def measure_recovery(service: MapService) -> JsonObject:
 
 
 def create_map(service: MapService) -> JsonObject:
-    if service.run_json("status")["extent_count"] == 0:
-        service.start_load("volumes", "volumes")
-        service.wait_for_loads("volumes")
-    return {"extent_count": service.run_json("status")["extent_count"]}
+    """Writes the volumes to etcd, and times the start of each controller on that map."""
+    service.run_json("settings", "set", "--rebalancing=off")
+    service.kill_processes("controller")
+    service.start_load(
+        "fill",
+        "fill",
+        etcd=",".join(service.etcd_addresses),
+        moved_share=service.options.moved_share,
+    )
+    service.wait_for_loads("fill")
+    return measure_controller_starts(service)
+
+
+def measure_controller_starts(service: MapService) -> JsonObject:
+    """Starts or restarts the controllers in turn, each until it has loaded the map."""
+    start_seconds, cpu_seconds = [], []
+    for index, role in enumerate(ROLE_NAMES[:3]):
+        service.kill_processes(role)
+        service.start_role(role)
+        command = partial(service.run_json, "volume", "list", controller_index=index)
+        start_seconds.append(measure_wait(command, timeout=600))
+        cpu_seconds.append(service.get_cpu_seconds(role, False))
+    return {
+        "start_seconds": start_seconds,
+        "start_cpu_seconds": cpu_seconds,
+        "etcd_mib": service.get_etcd_size_mib(),
+        "etcd_peak_mib": service.get_peak_memory_mib("etcd-0"),
+    }
 
 
 PHASES = {
     "idle": measure_idle,
     "lookups": measure_lookups,
     "cutovers": measure_cutovers,
-    "reconnect": measure_reconnection,
     "failover": measure_failover,
+    "creations": measure_creations,
+    "attach": measure_attachments,
+    "restart-clients": measure_attachments,
+    "detach": measure_detachment,
+    "restart-controllers": measure_controller_starts,
     "restart-servers": measure_server_start,
     "recovery": measure_recovery,
 }
@@ -235,6 +309,7 @@ def run_phase(service: MapService, name: str, phase: Callable[[MapService], Json
         for before, after in zip(cpu_seconds, list_cpu_seconds())
     ]
     result["cores"] = cores[: len(ROLE_NAMES)]
+    result["controller_cpu_seconds"] = round(sum(cores[:3]) * seconds, 1)
     result["main_thread"] = max(cores[len(ROLE_NAMES):])
     result["peak_mib"] = max(service.get_peak_memory_mib(role) for role in ROLE_NAMES[:3])
     result["load"] = round(os.getloadavg()[0])
@@ -248,16 +323,22 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, help="keeps the map and the logs for later runs")
     parser.add_argument("--base-port", type=int, default=8000)
     parser.add_argument("--server-count", type=int, default=600, help="a multiple of 6")
-    parser.add_argument("--shards-per-server", type=int, default=1)
+    parser.add_argument("--shards-per-server", type=int, default=4)
     parser.add_argument("--volume-count", type=int, default=1000)
     parser.add_argument("--extents-per-volume", type=int, default=3726)
     parser.add_argument("--cutover-seconds", type=float, default=600)
     parser.add_argument(
         "--cutover-limit", type=float, default=600000, help="copies a minute of the stand-in disks"
     )
+    parser.add_argument("--flagged-count", type=int, default=400, help="disks, in `failover`")
+    parser.add_argument("--storm-seconds", type=float, default=30, help="before the failover")
     parser.add_argument("--lookup-rate", type=float, default=100000)
     parser.add_argument("--lookup-client-count", type=int, default=1000)
-    parser.add_argument("--cold-client-count", type=int, default=10000)
+    parser.add_argument("--moved-share", type=float, default=0, help="of the initial entries")
+    parser.add_argument("--creation-count", type=int, default=10000)
+    parser.add_argument(
+        "--attached-client-count", type=int, default=10000, help="each needs a volume of its own"
+    )
     return parser.parse_args()
 
 
@@ -268,13 +349,15 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="evac-map-") as temporary_directory:
         directory = options.directory or Path(temporary_directory)
         directory.mkdir(exist_ok=True)
+        is_new = not any(directory.iterdir())
         service = MapService(options, directory)
         try:
             for role in ROLE_NAMES:
                 service.start_role(role)
-            measure_wait(lambda: service.run_json("settings", "set", "--rebalancing=off"))
-            run_phase(service, "first-start", measure_server_start)
-            run_phase(service, "create", create_map)
+            if is_new:
+                run_phase(service, "first-start", measure_server_start)
+                run_phase(service, "create", create_map)
+            run_phase(service, "start-servers", measure_server_start)
             for name in options.phases:
                 run_phase(service, name, PHASES[name])
         finally:

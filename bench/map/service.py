@@ -24,6 +24,17 @@ def measure_wait(condition: Callable[[], object], timeout: float = 90) -> float:
     return round(time.monotonic() - start_time, 2)
 
 
+def read_cpu_seconds(pid: int, is_main_thread_only: bool) -> float:
+    path = f"/proc/{pid}/task/{pid}/stat" if is_main_thread_only else f"/proc/{pid}/stat"
+    fields = Path(path).read_text().split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_peak_memory_mib(pid: int) -> int:
+    text = Path(f"/proc/{pid}/status").read_text()
+    return int(text.split("VmHWM:")[1].split()[0]) // 1024
+
+
 class MapService:
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:
         self.options = options
@@ -69,12 +80,12 @@ class MapService:
         self.start_process(name, "evac", "run", self.directory / f"{name}.toml")
 
     def start_load(self, name: str, load: str, **flags: object) -> None:
-        shared_flags = format_flags(
-            controllers=",".join(self.controller_addresses),
-            volume_count=self.options.volume_count,
-            extents_per_volume=self.options.extents_per_volume,
-        )
-        self.start_process(name, "map_load", load, *shared_flags, *format_flags(**flags))
+        shared_flags = {
+            "controllers": ",".join(self.controller_addresses),
+            "volume_count": self.options.volume_count,
+            "extents_per_volume": self.options.extents_per_volume,
+        }
+        self.start_process(name, "map_load", load, *format_flags(**shared_flags | flags))
 
     def kill_processes(self, prefix: str) -> None:
         for name in [name for name in self.processes if name.startswith(prefix)]:
@@ -125,20 +136,22 @@ class MapService:
         return json.loads(result.stdout) if result.returncode == 0 else None
 
     def get_cpu_seconds(self, name: str, is_main_thread_only: bool) -> float:
-        pid = self.processes[name].pid
-        path = f"/proc/{pid}/task/{pid}/stat" if is_main_thread_only else f"/proc/{pid}/stat"
-        fields = Path(path).read_text().split()
-        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+        return read_cpu_seconds(self.processes[name].pid, is_main_thread_only)
 
     def get_peak_memory_mib(self, name: str) -> int:
-        text = Path(f"/proc/{self.processes[name].pid}/status").read_text()
-        return int(text.split("VmHWM:")[1].split()[0]) // 1024
+        return read_peak_memory_mib(self.processes[name].pid)
 
-    def get_etcd_size_mib(self) -> int:
+    def get_etcd_status(self) -> JsonObject:
         url = f"http://{self.etcd_addresses[0]}/v3/maintenance/status"
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(url, b"{}") as response:
-            return int(json.load(response)["dbSize"]) // MIB
+            return dict(json.load(response))
+
+    def get_etcd_size_mib(self) -> int:
+        return int(self.get_etcd_status()["dbSize"]) // MIB
+
+    def get_etcd_revision(self) -> int:
+        return int(self.get_etcd_status()["header"]["revision"])
 
     def count_log_lines(self, text: str) -> int:
         paths = self.directory.glob("controller-*.log")

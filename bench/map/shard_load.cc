@@ -10,7 +10,7 @@ namespace {
 constexpr uint32_t kDisksPerServer = 20;
 constexpr uint32_t kServersPerRack = 15;
 constexpr uint32_t kFirmwareCount = 30;
-constexpr uint64_t kCapacityBytes = 4000 * kGiB;
+constexpr uint64_t kCapacityBytes = 20'000 * kGiB;
 
 /// The disks of one server, which complete copies at a fixed rate.
 class PacedBackend final : public fake::DiskBackend {

@@ -47,10 +47,6 @@ BlockOperation BlockRegister::start_operation(uint64_t block_number, Generation 
           .update_time = get_now()};
 }
 
-Task<Result<void>> BlockRegister::preload_map(uint64_t size_bytes, Revision revision) {
-  return cache_.preload(layout_.count_extents(size_bytes), revision);
-}
-
 Epoch BlockRegister::get_epoch(uint64_t block_number) const {
   const ExtentCache::Entry cached =
       cache_.find_entry(layout_.locate_block(block_number).extent_index);

@@ -28,7 +28,6 @@ class BlockRegister {
         retrier_(context, cache_, layout),
         read_ahead_(context, cache_, volume, layout) {}
 
-  Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   VolumeId get_volume() const { return volume_; }
   Duration get_io_timeout() const { return context_.io_timeout; }
   uint64_t allocate_sequence_number() { return ++last_sequence_number_; }

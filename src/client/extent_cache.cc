@@ -8,7 +8,6 @@ namespace {
 /// Short, because the replicas may recover while the controllers are down.
 constexpr Duration kLookupTimeout = 1s;
 constexpr uint32_t kEntriesPerMiss = 256;
-constexpr uint64_t kMaximumPreloadedEntries = 65536;
 
 }  // namespace
 
@@ -40,18 +39,6 @@ Task<Result<void>> ExtentCache::share_lookup(LookupKey key, Request request) {
   const std::shared_ptr<Lookup> lookup = slot;
   co_await lookup->completed.wait();
   co_return *lookup->result;
-}
-
-Task<Result<void>> ExtentCache::preload(uint64_t extent_count, Revision revision) {
-  require_revision(revision);
-  constexpr uint32_t kCount = LookupExtentsRequest::kMaximumCount;
-  for (uint32_t first = 0; first < std::min(extent_count, kMaximumPreloadedEntries);
-       first += kCount) {
-    if (find_entry(first)) continue;
-    EVAC_CO_TRY(co_await share_lookup({first, DiskId::none},
-                                      LookupExtentsRequest{{volume_, first}, kCount, revision}));
-  }
-  co_return {};
 }
 
 ExtentCache::Entry ExtentCache::find_entry(uint32_t index) const {

@@ -13,8 +13,6 @@ class ExtentCache {
 
   ExtentCache(ClientContext& context, VolumeId volume) : context_(context), volume_(volume) {}
 
-  /// Loads the first entries of a volume that has `extent_count` extents as of `revision`.
-  Task<Result<void>> preload(uint64_t extent_count, Revision revision);
   /// Later lookups refuse an older map, which can lack extents of the volume.
   void require_revision(Revision revision) {
     volume_revision_ = std::max(volume_revision_, revision);

@@ -322,9 +322,10 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
         response ? Result<void>() : std::unexpected(response.error())));
   }
   if (response) {
-    // Entries that fail to load here are looked up by the requests that need them.
-    std::ignore =
-        co_await session->get_blocks().preload_map(handle->get_size(), response->revision);
+    ExtentCache& cache = session->get_blocks().get_cache();
+    cache.require_revision(response->revision);
+    // A later open without controllers needs the first extent. A request repeats a failed lookup.
+    if (!cache.find_entry(0)) std::ignore = co_await cache.refresh_entry(0);
     // The fence of a controller without a report of this connection would not wait for it.
     if (!options.is_read_only && !options.is_query)
       co_await state_->context.reports.wait_for_reports();

@@ -63,7 +63,7 @@ class Controller {
         registration_service_(state_, *server_),
         floor_service_(state_, *server_),
         relay_service_(state_, *server_),
-        shard_service_(state_, *server_),
+        shard_service_(state_, *server_, options.snapshot_page_size),
         client_service_(state_, *server_),
         ownership_service_(state_, *server_, options),
         fence_service_(state_, ownership_service_.get_sessions(), *server_),

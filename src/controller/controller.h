@@ -37,6 +37,9 @@ struct ControllerOptions {
   std::string certificate_serial;
   VolumeIdSource volume_id_source = draw_volume_id;
   OwnershipTimeouts ownership_timeouts;
+  /// A starting shard receives the extents of one disk at a time, or of several up to this number.
+  /// It sends no heartbeat while it applies them.
+  size_t snapshot_page_size = 8192;
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.

@@ -7,6 +7,14 @@ constexpr Duration kCatchUpTimeout = 500ms;
 
 }  // namespace
 
+MapCache::Builder bind_to_peer(RpcServer::Peer peer, MapCache::Builder builder) {
+  return [peer = std::move(peer), builder = std::move(builder)](
+             const MapState& state, Transaction& transaction) -> Result<void> {
+    if (!peer->is_connected) return make_error(ErrorCode::unavailable, "the sender disconnected");
+    return builder(state, transaction);
+  };
+}
+
 Result<void> ControllerState::check_reconciled() const {
   EVAC_TRY(evac::check_reconciled(*get_map().get_cluster()));
   if (recovery.get_census().is_map_foreign) {
@@ -19,7 +27,7 @@ Result<void> ControllerState::check_reconciled() const {
 
 Result<ObservedEntry> ControllerState::observe_entry(ExtentId extent) const {
   EVAC_TRY(check_reconciled());
-  const ExtentEntry* entry = get_map().find_entry(extent);
+  const FoundEntry entry = get_map().find_entry(extent);
   if (entry == nullptr) return std::unexpected(make_missing_extent_error(extent));
   if (entry->is_unconfirmed) return std::unexpected(make_unconfirmed_extent_error(extent));
   return ObservedEntry{*entry, get_map().get_revision()};
@@ -27,13 +35,7 @@ Result<ObservedEntry> ControllerState::observe_entry(ExtentId extent) const {
 
 Task<Result<Revision>> ControllerState::update_map(const RpcServer::Peer& peer,
                                                    MapCache::Builder builder) {
-  co_return co_await cache.update(
-      [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        if (!peer->is_connected) {
-          return make_error(ErrorCode::unavailable, "the sender disconnected");
-        }
-        return builder(state, transaction);
-      });
+  return cache.update(bind_to_peer(peer, std::move(builder)));
 }
 
 Task<Result<void>> ControllerState::prepare_read() {

@@ -5,12 +5,17 @@
 #include "controller/fleet/latency_monitor.h"
 #include "controller/fleet/replica_caller.h"
 #include "controller/map/entry_committer.h"
+#include "controller/map/group_committer.h"
 #include "controller/recovery/recovery_monitor.h"
 #include "protocol/storage_messages.h"
 
 #include "net/rpc/rpc_client.h"
 
 namespace evac {
+
+/// Returns a builder that commits nothing once `peer` has disconnected, because the peer has then
+/// sent the request to another controller, and may have undone it since.
+MapCache::Builder bind_to_peer(RpcServer::Peer peer, MapCache::Builder builder);
 
 /// The components that the services of one controller share. Each owns its state.
 struct ControllerState {
@@ -20,6 +25,7 @@ struct ControllerState {
         cache(store, revision_base),
         fleet(cache),
         committer(cache),
+        volume_committer(cache),
         replicas(cache, fleet, std::move(caller)),
         recovery(cache, fleet, has_observed_rebuild) {}
 
@@ -30,8 +36,7 @@ struct ControllerState {
   Result<void> check_reconciled() const;
   /// Returns ErrorCode::not_found if the extent does not exist or is unconfirmed.
   Result<ObservedEntry> observe_entry(ExtentId extent) const;
-  /// MapCache::update on behalf of `peer`. Nothing is committed once the peer has disconnected,
-  /// because it has then sent the request to another controller, and may have undone it since.
+  /// MapCache::update of `bind_to_peer(peer, builder)`.
   Task<Result<Revision>> update_map(const RpcServer::Peer& peer, MapCache::Builder builder);
   /// Waits until the map includes every completed commit; otherwise returns a retry hint.
   Task<Result<void>> prepare_read();
@@ -43,6 +48,8 @@ struct ControllerState {
   MapCache cache;
   Fleet fleet;
   EntryCommitter committer;
+  /// For the changes of sessions and owners.
+  GroupCommitter volume_committer;
   ReplicaCaller replicas;
   RecoveryMonitor recovery;
   LatencyMonitor latency;

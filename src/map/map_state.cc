@@ -8,6 +8,8 @@ namespace {
 /// The change logs of all disks share this many elements, but each keeps a minimum.
 constexpr size_t kTotalLogLength = 2'000'000;
 constexpr size_t kMinimumLogLength = 256;
+/// Far above the extents of any volume. It bounds the PageTable of a damaged map.
+constexpr uint32_t kExtentIndexLimit = 1U << 24U;
 
 template <typename Map, typename Key>
 const typename Map::mapped_type* find_value(const Map& map, const Key& key) {
@@ -103,11 +105,13 @@ Result<void> MapState::apply_volume(const KeyValue& change, Revision revision) {
     previous_generation = previous->generation;
     if (previous->holds_name()) volume_ids_.erase(previous->name);
     volumes_by_revision_.erase({make_condition(change.key).revision, id});
+    volumes_by_creation_.erase({previous->creation_id, id});
     volumes_.erase(id);
   }
   if (!change.value) return {};
   const VolumeRecord& record = volumes_[id] = EVAC_TRY(decode_record<VolumeRecord>(*change.value));
   if (record.holds_name()) volume_ids_[record.name] = id;
+  if (record.creation_id != Uuid()) volumes_by_creation_.emplace(record.creation_id, id);
   if (record.generation != Generation::none) volumes_by_revision_.emplace(revision, id);
   changes_.affects_all_shards |= record.generation != previous_generation;
   return {};
@@ -117,37 +121,47 @@ Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
   const ExtentId start = EVAC_TRY(parse_page_key(change.key));
   ExtentPage entries;
   EVAC_TRY(assign_record<ExtentPage>(change, entries));
-  Page& page = pages_[start];
-  for (uint32_t index = 0; index < std::max(entries.size(), page.entries.size()); ++index) {
-    const ExtentEntry* before = index < page.entries.size() ? &page.entries[index] : nullptr;
+  if (entries.size() > kEntriesPerPage || start.index >= kExtentIndexLimit) {
+    return make_error(ErrorCode::corrupt, "invalid page: start={} entry_count={}", start,
+                      entries.size());
+  }
+  const Page* stored = pages_.find_slot(start);
+  if (stored == nullptr && !change.value) return {};
+  const Page previous =
+      stored != nullptr ? *stored : Page{.first_number = extent_numbers_.allocate_page(start)};
+  const Page page{change.value ? std::make_shared<const PackedPage>(entries) : nullptr, revision,
+                  previous.first_number};
+  const uint32_t previous_count = previous ? previous.entries->get_entry_count() : 0;
+  for (uint32_t index = 0; index < std::max<size_t>(entries.size(), previous_count); ++index) {
+    if (previous && page && page.entries->has_equal_entry(*previous.entries, index)) continue;
+    const FoundEntry before = previous ? previous.entries->find_entry(index) : FoundEntry();
     const ExtentEntry* after = index < entries.size() ? &entries[index] : nullptr;
-    if (before == nullptr || after == nullptr || before->epoch != after->epoch) {
-      index_entry({start.volume, start.index + index}, before, after, revision);
+    if (!before || after == nullptr || before->epoch != after->epoch) {
+      index_entry(page.first_number + index, before.get(), after, revision);
     }
   }
-  extent_count_ += entries.size() - page.entries.size();
+  extent_count_ += entries.size() - previous_count;
   uint32_t& volume_extent_count = volume_extent_counts_[start.volume];
-  volume_extent_count += static_cast<uint32_t>(entries.size() - page.entries.size());
+  volume_extent_count += static_cast<uint32_t>(entries.size() - previous_count);
   if (volume_extent_count == 0) volume_extent_counts_.erase(start.volume);
-  page.owner = std::make_shared<const ExtentPage>(std::move(entries));
-  page.entries = *page.owner;
-  page.revision = revision;
-  changes_.pages.insert(start);
-  if (!change.value) pages_.erase(start);
+  if (load_revision_ != Revision::none) changes_.pages.try_emplace(start, previous.entries);
+  if (!page) extent_numbers_.free_page(page.first_number);
+  pages_.assign_slot(start, page);
   return {};
 }
 
-void MapState::index_entry(ExtentId extent, const ExtentEntry* before, const ExtentEntry* after,
+void MapState::index_entry(uint32_t number, const ExtentEntry* before, const ExtentEntry* after,
                            Revision revision) {
+  const ExtentId extent = extent_numbers_.get_extent(number);
   const DiskList members = after != nullptr ? after->get_members() : DiskList();
   const DiskList former_members = before != nullptr ? before->get_members() : DiskList();
   for (const DiskId disk : former_members) {
     if (contains_disk(members, disk)) continue;
-    disk_indexes_[disk].extents.erase(extent);
+    disk_indexes_[disk].extents.erase(number);
     log_change(disk, extent, revision);
   }
   for (const DiskId disk : members) {
-    if (!contains_disk(former_members, disk)) disk_indexes_[disk].extents.insert(extent);
+    if (!contains_disk(former_members, disk)) disk_indexes_[disk].extents.insert(number);
     log_change(disk, extent, revision);
   }
   if (after != nullptr && after->is_moving()) {
@@ -180,13 +194,14 @@ void MapState::advance_revision(Revision revision) {
   if (load_revision_ == Revision::none) {
     load_revision_ = revision;
     changes_.is_complete = true;
+    pages_.shrink_to_fit();
   }
   revision_ = revision;
 }
 
 Transaction::Condition MapState::make_condition(std::string_view key) const {
   if (key.starts_with(kPagePrefix)) {
-    const Page* page = find_value(pages_, *parse_page_key(key));
+    const Page* page = pages_.find_slot(*parse_page_key(key));
     return {std::string(key), page != nullptr ? page->revision : Revision::none};
   }
   const Revision* revision = find_value(key_revisions_, key);
@@ -195,8 +210,8 @@ Transaction::Condition MapState::make_condition(std::string_view key) const {
 
 std::vector<std::string> MapState::list_keys() const {
   std::vector<std::string> keys;
-  keys.reserve(pages_.size() + key_revisions_.size());
-  for (const auto& [start, page] : pages_) keys.push_back(make_page_key(start));
+  keys.reserve(extent_count_ / kEntriesPerPage + key_revisions_.size());
+  visit_pages([&](ExtentId start, const SharedPage&) { keys.push_back(make_page_key(start)); });
   for (const auto& [key, revision] : key_revisions_) keys.push_back(key);
   return keys;
 }
@@ -245,20 +260,19 @@ std::vector<const VolumeRecord*> MapState::list_attached_volumes(Revision revisi
   return volumes;
 }
 
-const ExtentPage* MapState::find_page(ExtentId extent) const {
-  const Page* page = find_value(pages_, get_page_start(extent));
-  return page != nullptr ? page->owner.get() : nullptr;
+ExtentPage MapState::decode_page(ExtentId extent) const {
+  const Page* page = pages_.find_slot(extent);
+  return page != nullptr ? page->entries->decode_entries() : ExtentPage();
 }
 
 SharedPage MapState::share_page(ExtentId extent) const {
-  const Page* page = find_value(pages_, get_page_start(extent));
-  return page != nullptr ? page->owner : nullptr;
+  const Page* page = pages_.find_slot(extent);
+  return page != nullptr ? page->entries : nullptr;
 }
 
-const ExtentEntry* MapState::find_entry(ExtentId extent) const {
-  const Page* page = find_value(pages_, get_page_start(extent));
-  const uint32_t index = extent.index % kEntriesPerPage;
-  return page != nullptr && index < page->entries.size() ? &page->entries[index] : nullptr;
+FoundEntry MapState::find_entry(ExtentId extent) const {
+  const Page* page = pages_.find_slot(extent);
+  return page != nullptr ? page->entries->find_entry(extent.index % kEntriesPerPage) : FoundEntry();
 }
 
 uint32_t MapState::get_extent_count(VolumeId volume) const {
@@ -266,10 +280,10 @@ uint32_t MapState::get_extent_count(VolumeId volume) const {
   return count != nullptr ? *count : 0;
 }
 
-const ExtentSet& MapState::get_disk_extents(DiskId disk) const {
-  static const ExtentSet no_extents;
+DiskExtents MapState::get_disk_extents(DiskId disk) const {
+  static const ExtentNumbers::Set no_extents;
   const DiskIndex* index = find_value(disk_indexes_, disk);
-  return index != nullptr ? index->extents : no_extents;
+  return {index != nullptr ? index->extents : no_extents, extent_numbers_};
 }
 
 bool MapState::collect_changed_extents(DiskId disk, Revision revision, ExtentSet& extents) const {

@@ -8,14 +8,14 @@
 #include <ranges>
 #include <set>
 
+#include "map/extent_numbers.h"
 #include "map/maintenance.h"
-#include "map/map_keys.h"
+#include "map/packed_page.h"
+#include "map/page_table.h"
 
 namespace evac {
 
 using ExtentSet = boost::unordered_flat_set<ExtentId>;
-/// A change replaces a page instead of modifying it, so other threads can read it.
-using SharedPage = std::shared_ptr<const ExtentPage>;
 
 /// The decoded map at one revision, with the indexes that a controller needs. Pointers and
 /// references into it are valid until the next change.
@@ -25,8 +25,8 @@ class MapState {
   struct Changes {
     /// The state was loaded, so everything in it counts as changed.
     bool is_complete = false;
-    /// The first extent of each changed page.
-    ExtentSet pages;
+    /// The former state of each changed page, or null, by its first extent. Empty after a load.
+    boost::unordered_flat_map<ExtentId, SharedPage> pages;
     std::set<VolumeId> volumes;
     std::set<DiskId> disk_records;
     /// The keys for which is_copied_to_all_disks holds.
@@ -86,22 +86,39 @@ class MapState {
   const VolumeRecord* find_volume(VolumeId id) const;
   /// Ignores volumes that are being deleted.
   const VolumeRecord* find_volume(const std::string& name) const;
+  /// Returns the pairs of `creation_id` and the id of a volume that has it; none for the zero Uuid.
+  auto list_created_volumes(Uuid creation_id) const {
+    return std::ranges::subrange(
+        volumes_by_creation_.lower_bound({creation_id, VolumeId::none}),
+        volumes_by_creation_.upper_bound({creation_id, VolumeId{UINT64_MAX}}));
+  }
   /// Returns the volumes that have a writer and changed after `revision`.
   std::vector<const VolumeRecord*> list_attached_volumes(Revision revision) const;
 
-  const ExtentPage* find_page(ExtentId extent) const;
+  /// Returns the entries of the page that holds `extent`; none if it does not exist.
+  ExtentPage decode_page(ExtentId extent) const;
   /// Returns null if the page does not exist.
   SharedPage share_page(ExtentId extent) const;
-  const ExtentEntry* find_entry(ExtentId extent) const;
-  /// Calls `visitor(extent, find_entry(extent))` for each of `extents`, and overlaps their cache
-  /// misses.
-  void visit_entries(const ExtentSet& extents, auto visitor) const {
-    std::vector<const ExtentEntry*> entries;
-    entries.reserve(extents.size());
+  /// Calls `visitor(start, page)` for each page.
+  void visit_pages(auto visitor) const {
+    pages_.visit_slots([&](ExtentId start, const Page& page) { visitor(start, page.entries); });
+  }
+  FoundEntry find_entry(ExtentId extent) const;
+  /// Calls `visitor(extent, find_entry(extent).get())` for each of `extents`, and overlaps their
+  /// cache misses.
+  void visit_entries(const auto& extents, auto visitor) const {
+    std::vector<std::pair<ExtentId, const PackedPage*>> pages;
+    pages.reserve(extents.size());
     for (const ExtentId extent : extents) {
-      __builtin_prefetch(entries.emplace_back(find_entry(extent)));
+      const Page* page = pages_.find_slot(extent);
+      pages.emplace_back(extent, page != nullptr ? page->entries.get() : nullptr);
+      __builtin_prefetch(pages.back().second);
     }
-    for (size_t index = 0; const ExtentId extent : extents) visitor(extent, entries[index++]);
+    for (const auto& [extent, page] : pages) {
+      const FoundEntry entry =
+          page != nullptr ? page->find_entry(extent.index % kEntriesPerPage) : FoundEntry();
+      visitor(extent, entry.get());
+    }
   }
   uint64_t get_extent_count() const { return extent_count_; }
   /// The entries of a volume have consecutive indices from 0.
@@ -109,21 +126,23 @@ class MapState {
   const ExtentSet& get_moving_extents() const { return moving_extents_; }
   const ExtentSet& get_unconfirmed_extents() const { return unconfirmed_extents_; }
   const ExtentSet& get_extents_with_former_holders() const { return extents_with_former_holders_; }
-  const ExtentSet& get_disk_extents(DiskId disk) const;
+  DiskExtents get_disk_extents(DiskId disk) const;
   /// Adds the extents of `disk` that changed after `revision`; false if the log is too short.
   bool collect_changed_extents(DiskId disk, Revision revision, ExtentSet& extents) const;
   bool has_changed_extents(DiskId disk, Revision revision) const;
 
  private:
   struct Page {
-    SharedPage owner;
-    /// The elements of `owner`, which saves a cache miss in every access.
-    std::span<const ExtentEntry> entries;
+    explicit operator bool() const { return entries != nullptr; }
+
+    SharedPage entries;
     Revision revision = Revision::none;
+    /// Of its first extent, in `extent_numbers_`.
+    uint32_t first_number = 0;
   };
 
   struct DiskIndex {
-    ExtentSet extents;
+    ExtentNumbers::Set extents;
     /// Oldest first; complete for the revisions after `log_start`.
     std::deque<std::pair<Revision, ExtentId>> log;
     Revision log_start = Revision::none;
@@ -134,7 +153,7 @@ class MapState {
   Result<void> apply_volume(const KeyValue& change, Revision revision);
   void store_disk(DiskRecord record);
   Result<void> apply_record(const KeyValue& change);
-  void index_entry(ExtentId extent, const ExtentEntry* before, const ExtentEntry* after,
+  void index_entry(uint32_t number, const ExtentEntry* before, const ExtentEntry* after,
                    Revision revision);
   void log_change(DiskId disk, ExtentId extent, Revision revision);
 
@@ -163,8 +182,10 @@ class MapState {
   std::map<VolumeId, VolumeRecord> volumes_;
   std::map<std::string, VolumeId> volume_ids_;
   std::set<std::pair<Revision, VolumeId>> volumes_by_revision_;
+  std::set<std::pair<Uuid, VolumeId>> volumes_by_creation_;
 
-  boost::unordered_flat_map<ExtentId, Page> pages_;
+  PageTable<Page> pages_;
+  ExtentNumbers extent_numbers_;
   boost::unordered_flat_map<VolumeId, uint32_t> volume_extent_counts_;
   uint64_t extent_count_ = 0;
   ExtentSet moving_extents_;

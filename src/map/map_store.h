@@ -67,7 +67,8 @@ class MapStore {
   virtual Task<Result<Revision>> get_revision() = 0;
 
   /// Visits every key of a linearizable snapshot, in any order, and returns the snapshot's
-  /// revision.
+  /// revision. A key that changes during the call can be visited again, also as deleted; its last
+  /// visit has its state in the snapshot.
   virtual Task<Result<Revision>> load_snapshot(KeyVisitor visitor) = 0;
 
   /// Visits every revision after `revision`, in order and without gaps, across failures of members.

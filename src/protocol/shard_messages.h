@@ -145,6 +145,16 @@ struct VolumeName {
   std::string name;
 };
 
+/// What the extents of a heartbeat's response are for one disk.
+enum class UpdateKind : uint8_t {
+  /// They include those of its extents that have changed since the shard's view.
+  changes = 0,
+  /// They include all of its extents.
+  snapshot = 1,
+  /// The disk is not loaded, and waits for a later response.
+  deferred = 2,
+};
+
 struct DiskInstruction {
   DiskId disk = DiskId::none;
   /// Clients should read from other replicas than a flagged or slow one.
@@ -153,6 +163,7 @@ struct DiskInstruction {
   /// The map records the disk as failed, removed or served by another process.
   bool is_revoked = false;
   bool is_removed = false;
+  UpdateKind update_kind = UpdateKind::changes;
 };
 
 /// An extent that a disk stores although the shard's view does not assign it to that disk.
@@ -211,11 +222,13 @@ struct HeartbeatRequest {
     std::string address;
   };
   struct Response {
-    static constexpr size_t kPositionalFieldCount = 8;
+    static constexpr size_t kPositionalFieldCount = 7;
+
+    bool has_snapshot() const {
+      return std::ranges::count(disks, UpdateKind::snapshot, &DiskInstruction::update_kind) > 0;
+    }
 
     Revision revision = Revision::none;
-    /// `extents` lists every extent of the reported disks instead of the changed ones.
-    bool is_snapshot = false;
     std::vector<ExtentUpdate> extents;
     std::vector<VolumeGeneration> generations;
     std::vector<DiskInstruction> disks;
@@ -235,6 +248,7 @@ struct HeartbeatRequest {
   Uuid shard_instance;
   /// The answer is at least as new as this revision, which the shard has reached.
   Revision revision = Revision::none;
+  /// For `unloaded_disks`, or for all disks if that is empty.
   bool needs_snapshot = false;
   /// The shard needs at least this revision even if nothing of its own changed.
   Revision awaited_revision = Revision::none;
@@ -242,6 +256,10 @@ struct HeartbeatRequest {
   HistoryReport history;
   /// Absent if the shard needs no `addresses`.
   std::optional<DiskId> address_cursor;
+  /// The disks that wait for their first snapshot. A response covers at least the first of them.
+  std::vector<DiskId> unloaded_disks;
+  /// Set with `unloaded_disks`, whose registrations can have raised `revision` above the view.
+  Revision view_revision = Revision::none;
 };
 
 }  // namespace evac

@@ -57,6 +57,8 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
     if (disk->is_loaded) continue;
     request.needs_snapshot = true;
     request.revision = std::max(request.revision, disk->start_revision);
+    request.view_revision = shard.view.get_revision();
+    if (!disk->mirror.has_conflict()) request.unloaded_disks.push_back(disk->id);
   }
   return request;
 }
@@ -69,13 +71,17 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
     // A failed disk is closed, so that it can be added again. The other disks need not reopen.
     disk.instruction.is_removed |=
         disk.instruction.is_revoked && (disk.monitor.is_stalled() || disk.store->has_failed());
-    disk.mirror.detect_conflict(update);
+    const bool is_snapshot = disk.instruction.update_kind == UpdateKind::snapshot;
+    const bool is_covered = is_snapshot || disk.is_loaded;
+    if (is_covered) disk.mirror.detect_conflict(update, is_snapshot);
     if (disk.mirror.has_conflict()) {
       disk.instruction.is_removed |= disk.instruction.is_revoked;
       disk.is_loaded = false;
       continue;
     }
-    update_memberships(disk, shard.view.get_cluster(), update);
+    if (!is_covered) continue;
+    EVAC_CHECK(disk.instruction.update_kind != UpdateKind::deferred);
+    update_memberships(disk, shard.view.get_cluster(), update, is_snapshot);
     disk.is_loaded = !disk.instruction.is_removed;
     disk.record_completeness();
   }
@@ -141,6 +147,11 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     }
     // A disk that was added again since the request has the id of the one that the update covers.
     if (!disks.empty() && request.revision < disks.back()->start_revision) continue;
+    // The update has no changes of a disk that another controller has loaded since the request.
+    if (std::ranges::any_of(request.unloaded_disks,
+                            [&](DiskId id) { return shard.disks.find_disk(id)->is_loaded; })) {
+      continue;
+    }
     for (size_t index = 0; index < disks.size(); ++index) {
       const DiskInstruction& instruction = update.disks[index];
       if (instruction.is_revoked && !instruction.is_removed && !disks[index]->store->has_failed() &&

@@ -90,8 +90,8 @@ MapMirror::MapMirror(DiskId id, BlockStore& store) : id_(id), store_(store) {
   }
 }
 
-void MapMirror::detect_conflict(const HeartbeatRequest::Response& update) {
-  if (!update.copies || (!update.is_snapshot && unassigned_extents_.empty())) return;
+void MapMirror::detect_conflict(const HeartbeatRequest::Response& update, bool is_snapshot) {
+  if (!update.copies || (!is_snapshot && unassigned_extents_.empty())) return;
   for (const RecordCopy& copy : update.copies->records) {
     if (has_conflict_ || !copy.key.starts_with(kVolumePrefix)) continue;
     const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value);
@@ -108,6 +108,7 @@ void MapMirror::detect_conflict(const HeartbeatRequest::Response& update) {
 }
 
 std::vector<FreeingProof> MapMirror::apply_update(const HeartbeatRequest::Response& update,
+                                                  bool is_snapshot,
                                                   const std::set<ExtentId>& kept_extents) {
   std::erase_if(offer_revisions_, [&](const auto& offer) {
     if (offer.second <= update.revision) extents_.insert(offer.first);
@@ -115,14 +116,14 @@ std::vector<FreeingProof> MapMirror::apply_update(const HeartbeatRequest::Respon
   });
   is_enabled_ = update.copies.has_value();
   if (is_enabled_) unstored_position_ = {update.copies->timeline, update.revision};
-  if (update.is_snapshot) {
+  if (is_snapshot) {
     unassigned_extents_ = extents_;
     is_complete_ = is_enabled_;
     is_commit_urgent_ = is_enabled_;
     if (is_enabled_) next_snapshot_time_ = get_now() + kSnapshotRetryInterval;
     store_position();
   }
-  if (update.is_snapshot && is_enabled_) {
+  if (is_snapshot && is_enabled_) {
     for (const auto& [key, value] : list_records(store_, make_copy_key(kRevocationPrefix))) {
       missed_keys_.insert(key.substr(kCopyPrefix.size()));
     }
@@ -139,7 +140,7 @@ std::vector<FreeingProof> MapMirror::apply_update(const HeartbeatRequest::Respon
                       extent.entry ? FreeingProof::Reason::moved : FreeingProof::Reason::purged});
   }
   unassigned_extents_.insert(kept_extents.begin(), kept_extents.end());
-  if (update.is_snapshot && find_record<StoredCopy>(store_, make_copy_key(kClusterKey))) {
+  if (is_snapshot && find_record<StoredCopy>(store_, make_copy_key(kClusterKey))) {
     put_record(kDescribedKey, "");
   }
   unstored_position_.reset();

@@ -19,14 +19,14 @@ class MapMirror {
  public:
   MapMirror(DiskId id, BlockStore& store);
 
-  void detect_conflict(const HeartbeatRequest::Response& update);
+  void detect_conflict(const HeartbeatRequest::Response& update, bool is_snapshot);
   /// True if the disk would serve the data of one volume as that of another, and so counts as
   /// failed.
   bool has_conflict() const { return has_conflict_; }
   /// Stores the records of `update`. Call it before the replicas act on the update, so that the
   /// position is durable before anything is freed. Returns a proof for each extent that the update
   /// takes from the disk. The `kept_extents` become unassigned instead.
-  std::vector<FreeingProof> apply_update(const HeartbeatRequest::Response& update,
+  std::vector<FreeingProof> apply_update(const HeartbeatRequest::Response& update, bool is_snapshot,
                                          const std::set<ExtentId>& kept_extents);
   /// `update`, of the map at `revision`, adds the disk to an extent again. Returns nothing unless
   /// its entry includes the writes of the former membership.

@@ -50,7 +50,7 @@ TrustState compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, 
 /// disk keeps its copy without serving it. Call it before the mirror stores the new entry.
 std::optional<TrustState> prepare_entry_change(HostedDisk& disk, const ClusterRecord& cluster,
                                                const HeartbeatRequest::Response& update,
-                                               const ExtentUpdate& change) {
+                                               bool is_snapshot, const ExtentUpdate& change) {
   const auto& [extent, entry] = change;
   const bool is_included = disk.mirror.find_lineage(change) == Lineage::included;
   if (is_included && update_former_copy(disk, change, update.revision)) return std::nullopt;
@@ -66,7 +66,7 @@ std::optional<TrustState> prepare_entry_change(HostedDisk& disk, const ClusterRe
     return compare_stored_entry(disk, cluster, extent, *entry);
   }
   // No earlier process can have acknowledged a write to an extent created after the first view.
-  if (entry->epoch == Epoch::first && !update.is_snapshot) return TrustState::verified;
+  if (entry->epoch == Epoch::first && !is_snapshot) return TrustState::verified;
   return disk.get_joining_state(*entry);
 }
 
@@ -113,24 +113,26 @@ bool has_former_membership(const HostedDisk& disk, ExtentId extent, const Extent
 }
 
 void update_memberships(HostedDisk& disk, const ClusterRecord& cluster,
-                        const HeartbeatRequest::Response& update) {
+                        const HeartbeatRequest::Response& update, bool is_snapshot) {
   std::vector<std::optional<TrustState>> initial_states;
   initial_states.reserve(update.extents.size());
   std::set<ExtentId> kept_extents;
   for (const ExtentUpdate& change : update.extents) {
-    if (!initial_states.emplace_back(prepare_entry_change(disk, cluster, update, change))) {
+    if (!initial_states.emplace_back(
+            prepare_entry_change(disk, cluster, update, is_snapshot, change))) {
       kept_extents.insert(change.extent);
     }
   }
   disk.store->raise_map_revision(update.revision);
-  const std::vector<FreeingProof> proofs = disk.mirror.apply_update(update, kept_extents);
+  const std::vector<FreeingProof> proofs =
+      disk.mirror.apply_update(update, is_snapshot, kept_extents);
   for (size_t index = 0; index < update.extents.size(); ++index) {
     update_replica(disk, update.extents[index], update.revision, initial_states[index]);
   }
   for (const FreeingProof& proof : proofs) {
     if (!disk.has_later_offer(proof.get_extent(), update.revision)) disk.free_copy(proof);
   }
-  if (update.is_snapshot) drop_unlisted_replicas(disk, update);
+  if (is_snapshot) drop_unlisted_replicas(disk, update);
 }
 
 }  // namespace evac

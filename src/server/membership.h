@@ -12,6 +12,6 @@ bool has_former_membership(const HostedDisk& disk, ExtentId extent, const Extent
 /// Stores the records of `update` on `disk`, updates its replicas, and frees the copies that the
 /// map no longer needs.
 void update_memberships(HostedDisk& disk, const ClusterRecord& cluster,
-                        const HeartbeatRequest::Response& update);
+                        const HeartbeatRequest::Response& update, bool is_snapshot);
 
 }  // namespace evac

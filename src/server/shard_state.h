@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/disk_directory.h"
 #include "protocol/resolution_timing.h"
 #include "server/address_table.h"
@@ -28,6 +30,8 @@ struct ShardState {
   std::optional<AddressTable> addresses;
   const Uuid instance;
   ShardView view;
+  /// The volumes that had a reservation in the last record that the shard has received.
+  std::set<VolumeId> reserved_volumes;
   ResolutionTiming resolution_timing;
   CopySource copy_source;
   CopyTarget copy_target;

@@ -84,7 +84,11 @@ void apply_reservations(ShardState& shard, const HeartbeatRequest::Response& upd
     if (!volume || !VolumeLayout::is_valid(shard.view.get_cluster(), *volume)) continue;
     reservations.emplace(volume->id,
                          Reservation{{shard.view.get_cluster(), *volume}, volume->reserved_bytes});
-    has_changed_record |= copy.revision > shard.view.get_revision();
+    // Every open changes its volume's record, which must not cost a scan of all replicas.
+    const bool was_reserved = shard.reserved_volumes.erase(volume->id) > 0;
+    if (volume->reserved_bytes > 0) shard.reserved_volumes.insert(volume->id);
+    has_changed_record |=
+        (was_reserved || volume->reserved_bytes > 0) && copy.revision > shard.view.get_revision();
   }
   for (const auto& disk : shard.disks.get_hosted_disks()) {
     const auto set_quota = [&](ExtentId extent) {

@@ -103,7 +103,7 @@ bool MoveChecker::can_free_space(DiskId disk) const {
   for (const auto& [target, record] : map_.get_disks()) {
     if (get_fill_level(target) + kLargeFillGap > get_fill_level(disk)) continue;
     for (const ExtentId extent : map_.get_disk_extents(disk)) {
-      const ReplicaSet& disks = map_.find_entry(extent)->current;
+      const ReplicaSet disks = map_.find_entry(extent)->current;
       const bool may_be_wholly_suspect =
           may_be_avoided(target) &&
           count_distinct(swap_disk(disks, disk, target), &DiskRecord::firmware) == 1;
@@ -252,7 +252,7 @@ void MoveChecker::check_remaining_drain(ExtentId extent, const ReplicaSet& disks
 }
 
 void MoveChecker::report_violation(const std::string& property, ExtentId extent, DiskId disk) {
-  const ExtentEntry& entry = *map_.find_entry(extent);
+  const ExtentEntry entry = *map_.find_entry(extent);
   violations_.try_emplace(property,
                           fmt::format("time={:.3f} extent={} current={} write_set={} disk={}",
                                       to_seconds(cluster_.get_elapsed()), extent, entry.current,

@@ -108,7 +108,7 @@ TEST_F(BlockedMoveTest, ServesNoZerosAfterSourcesFailAndTargetsAreRolledBack) {
     EVAC_CO_TRY(co_await create_blocked_move(client));
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::power_loss);
     for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.fail = true});
-    for (const DiskId disk : map.find_entry(extent)->get_write_set())
+    for (const DiskId disk : auto(map.find_entry(extent)->get_write_set()))
       get_image(disk) = images.at(disk);
     for (Machine& server : cluster.get_servers()) server.start_process();
     co_await fail_sources();
@@ -156,7 +156,8 @@ TEST_F(BlockedMoveTest, FormerHolderKeepsItsCopyWhileAllMembersLoseTheirJournalW
     EVAC_CO_TRY(co_await repair_with_lost_block(client));
     const auto erase_journals = [&]() -> Task<void> {
       for (;; co_await sleep_for(50us)) {
-        for (const DiskId disk : map.find_entry(extent)->current) erase_journal(get_image(disk));
+        for (const DiskId disk : auto(map.find_entry(extent)->current))
+          erase_journal(get_image(disk));
       }
     };
     TaskScope fault;
@@ -211,7 +212,7 @@ TEST_F(BlockedMoveTest, ReturningDiskBecomesTargetOfSoleSurvivor) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await repair_with_lost_block(client));
     DiskList new_members;
-    for (const DiskId disk : map.find_entry(extent)->current) {
+    for (const DiskId disk : auto(map.find_entry(extent)->current)) {
       if (disk != entry.current[0]) new_members.push_back(disk);
     }
     co_await fail_disks(new_members);
@@ -262,7 +263,8 @@ TEST_F(BlockedMoveTest, FormerHolderRestoresBlocksThatWereDamagedWhileItKeptItsC
     corrupt_blocks(holder, kCorruptValue);
     co_await return_disk(holder);
     // No table shows this damage, and the holder has already compared these blocks.
-    for (const DiskId disk : map.find_entry(extent)->current) corrupt_blocks(disk, kIntactValue);
+    for (const DiskId disk : auto(map.find_entry(extent)->current))
+      corrupt_blocks(disk, kIntactValue);
     EVAC_CO_TRY(co_await call_replica(client, holder, Generation::none, AcceptBlockLossRequest{}));
     co_await sleep_for(8 * kStartTime);
     co_return co_await expect_blocks(client, 1);

@@ -175,7 +175,7 @@ TEST(CapacityTest, MoveLeavesFirewalledTargetThatSharesRack) {
   fleet.wait_for_shards();
   // The entry looks like that of a client which has left an unreachable rack.
   const ExtentId extent = *fleet.get_map().get_disk_extents(DiskId{1}).begin();
-  ExtentPage page = *fleet.get_map().find_page(extent);
+  ExtentPage page = fleet.get_map().decode_page(extent);
   ExtentEntry& entry = page[extent.index];
   const ReplicaSet members = entry.current;
   DiskId evicted_disk{1};

@@ -40,7 +40,7 @@ class CopyPriorityTest : public ScriptedClusterTest {
   /// Returns the number of extents with a copy on both disks.
   size_t count_shared_extents(DiskId first, DiskId second) const {
     return std::ranges::count_if(map.get_disk_extents(first), [&](ExtentId extent) {
-      const ReplicaSet& current = map.find_entry(extent)->current;
+      const ReplicaSet current = map.find_entry(extent)->current;
       return contains_disk(current, first) && contains_disk(current, second);
     });
   }

@@ -31,7 +31,7 @@ class DoubtfulReadTest : public ScriptedTakeoverTest {
   }
 
   Task<Result<void>> expect_saved(VolumeClient& client, int expected_value) {
-    const ReplicaSet& disks = map.find_entry(extent)->get_write_set();
+    const ReplicaSet disks = map.find_entry(extent)->get_write_set();
     return expect_stored(client, {disks.begin(), disks.end()}, expected_value);
   }
 

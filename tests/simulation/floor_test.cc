@@ -108,7 +108,7 @@ TEST_F(FloorTest, ChangesNoEntryUntilAbsentMemberReturns) {
 TEST_F(FloorTest, CommitsFenceAgainAfterRestartOfMember) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await write_two_blocks(client));
-    ExtentPage page = *map.find_page(extent);
+    ExtentPage page = map.decode_page(extent);
     page[0] =
         entry.raise_fence({{std::to_underlying(get_generation()), 3}, database.get_revision()});
     const std::unique_ptr<MapStore> store = database.create_store("client");

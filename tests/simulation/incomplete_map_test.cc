@@ -279,7 +279,7 @@ TEST_F(IncompleteMapTest, RepeatedGrowthDoesNotFreeTheExtentsOfTheMissedOne) {
   run_operator([&]() -> Task<Result<void>> {
     const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_growth());
     EVAC_CO_TRY(co_await repeat_growth(holders));
-    ExtentPage page = *load_map().find_page({volume_id_, 1});
+    ExtentPage page = load_map().decode_page({volume_id_, 1});
     page[1] = page[1].raise_fence({});
     EVAC_CO_TRY(co_await commit_change(encode_record(make_page_key({volume_id_, 1}), page)));
     co_await start_servers(holders);

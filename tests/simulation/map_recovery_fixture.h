@@ -66,7 +66,7 @@ class MapRecoveryTest : public RecoveryFixture {
   std::vector<Machine*> list_members(ExtentId extent) {
     const MapState state = load_map();
     std::vector<Machine*> servers;
-    for (const DiskId disk : state.find_entry(extent)->current) {
+    for (const DiskId disk : auto(state.find_entry(extent)->current)) {
       servers.push_back(&find_server(*state.find_disk(disk)));
     }
     return servers;

@@ -114,7 +114,7 @@ TEST_F(MapRecoveryTest, AcceptedLossZeroesOnlyExtentsWithoutCopyInThatVolume) {
     stop_members({id, 0});
     replace_map();
     EXPECT_FALSE(co_await call_controller(ReconcileMapRequest{true, {id}}));
-    const ReplicaSet& members = state.find_entry({id, 0})->current;
+    const ReplicaSet members = state.find_entry({id, 0})->current;
     EVAC_CO_TRY(co_await call_controller(ChangeDisksRequest{
         DiskAction::mark_failed, {members.begin(), members.end()}, /*is_forced=*/true}));
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {id}}));

@@ -25,7 +25,7 @@ class PartialFaultTest : public ClientStallTest {
              .extent_blocks = kExtentBlocks,
              .settings = {.is_rebalancing_enabled = false, .grace_period = kGracePeriod}}) {}
 
-  const ExtentEntry& get_first_entry() const {
+  ExtentEntry get_first_entry() const {
     return *map.find_entry({map.get_volumes().begin()->first, 0});
   }
 

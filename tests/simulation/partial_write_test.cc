@@ -36,7 +36,7 @@ TEST_F(PartialWriteTest, FencesOwnFailedWriteThatNoReplicaHolds) {
     const auto volume = EVAC_CO_TRY(co_await fail_writes(client, 0));
     const Generation generation = get_generation();
     EVAC_CO_TRY(co_await volume->write(0, make_patch()));
-    for (const DiskId disk : map.find_entry(extent)->current) {
+    for (const DiskId disk : auto(map.find_entry(extent)->current)) {
       const auto late_write = co_await write_block(client, disk, generation, 7, 2);
       EXPECT_TRUE(!late_write && late_write.error().code == ErrorCode::fenced);
     }

@@ -52,7 +52,7 @@ TEST_F(ReadBackTest, KeepsDrainingMembersWhileAllTargetsCorruptWrites) {
     ReplicaSet members = entry.current;
     for (const TimePoint end_time = get_now() + 20s; get_now() < end_time;) {
       co_await sleep_for(1ms);
-      const ReplicaSet& current = map.find_entry(extent)->current;
+      const ReplicaSet current = map.find_entry(extent)->current;
       if (std::exchange(members, current) == current) continue;
       EXPECT_TRUE(std::ranges::all_of(members, has_intact_copy));
     }

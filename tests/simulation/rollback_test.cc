@@ -35,7 +35,7 @@ class RollbackTest : public MapRecoveryTest {
 TEST_F(RollbackTest, DiskKeepsItsDataAgainstAnEntryOfALowerEpoch) {
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
-    const ExtentPage first_page = *load_map().find_page({id, 0});
+    const ExtentPage first_page = load_map().decode_page({id, 0});
     EVAC_CO_TRY(co_await change_disks(DiskAction::drain, list_members({id, 0})));
     EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
     EVAC_CO_TRY(co_await commit_change(encode_record(make_page_key({id, 0}), first_page)));

@@ -122,7 +122,7 @@ class ScriptedExtentTest : public ScriptedClusterTest {
   }
 
   Task<Result<void>> commit_entry(ExtentEntry new_entry) {
-    ExtentPage page = *map.find_page(extent);
+    ExtentPage page = map.decode_page(extent);
     page[0] = std::move(new_entry);
     const std::unique_ptr<MapStore> store = database.create_store("client");
     EVAC_CO_TRY(co_await store->commit({.changes = {encode_record(make_page_key(extent), page)}}));

@@ -75,7 +75,7 @@ TEST_F(StalledDiskTest, ThreeHungCopiesBlockTheDrainUntilOneReturns) {
         ChangeDisksRequest{DiskAction::drain, {entry.current.begin(), entry.current.end()}}));
     co_await sleep_for(10s);
     const Epoch epoch = map.find_entry(extent)->epoch;
-    for (const DiskId disk : map.find_entry(extent)->get_write_set()) {
+    for (const DiskId disk : auto(map.find_entry(extent)->get_write_set())) {
       fabric.limit_bandwidth(get_server(disk).get_host(), 50 * kBlockSize);
     }
     EXPECT_FALSE(co_await volume->write(kBlockSize, make_block(8)));

@@ -133,7 +133,7 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
     const auto client = create_client(30s);
     const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
     for (uint64_t index = 0; index < extent_count_ * kExtentBlocks; ++index) {
-      const ExtentEntry* entry =
+      const FoundEntry entry =
           state.find_entry({volume_id_, static_cast<uint32_t>(index / kExtentBlocks)});
       if (entry != nullptr && entry->is_unconfirmed) continue;
       const auto data = EVAC_CO_TRY(co_await volume->read(index * kBlockSize, 1));

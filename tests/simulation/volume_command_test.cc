@@ -116,7 +116,7 @@ TEST_F(VolumeCommandTest, DuplicatesSucceedAndCommandsWithAnotherEffectFail) {
 
 TEST_F(VolumeCommandTest, ExtentIsLostOnceItsDisksAreListedAsFailed) {
   run_commands([&](ControllerClient& controllers, VolumeRecord volume) -> Task<Result<void>> {
-    for (const DiskId disk : map.find_entry({volume.id, 0})->current) {
+    for (const DiskId disk : auto(map.find_entry({volume.id, 0})->current)) {
       for (DiskSlot& slot : cluster.get_slots()) {
         if (&cluster.get_servers()[slot.server_index] != &get_server(disk)) continue;
         cluster.inject_faults(slot, {.fail = true});

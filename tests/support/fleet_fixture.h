@@ -24,6 +24,15 @@ class FleetFixture : public testing::Test {
 
   const MapState& get_map() const { return cache_.get_state(); }
 
+  template <typename T>
+  T run_task(Task<T> task) {
+    std::optional<T> result;
+    TaskScope scope;
+    scope.spawn(internal::store_result(std::move(task), result));
+    runtime_.run_for(1ms);
+    return result.value();
+  }
+
   DiskId add_disk(int server, int rack, std::string firmware = "", std::string model = "") {
     const DiskRecord record{.id = DiskId{static_cast<uint32_t>(fleet.get_disks().size() + 1)},
                             .server = fmt::format("server-{}", server),
@@ -86,8 +95,7 @@ class FleetFixture : public testing::Test {
   void add_extents(const ReplicaSet& disks, uint32_t count = 1) {
     for (; count > 0; --count) {
       const ExtentId extent{kVolume, get_map().get_extent_count(kVolume)};
-      const ExtentPage* stored = get_map().find_page(extent);
-      ExtentPage page = stored != nullptr ? *stored : ExtentPage();
+      ExtentPage page = get_map().decode_page(extent);
       page.push_back({Epoch::first, disks});
       store_.apply_change(encode_record(make_page_key(extent), page));
       for (const DiskId disk : disks) {

@@ -19,10 +19,6 @@ uint64_t count_excess(const std::vector<ExtentCensus::Histogram>& histograms, co
   return count;
 }
 
-const ReplicaSet* find_disks(const SharedPage& page, size_t index) {
-  return page && index < page->size() ? &(*page)[index].current : nullptr;
-}
-
 }  // namespace
 
 void ExtentCensus::apply_changes(const MapState& state, const MapState::Changes& changes,
@@ -35,26 +31,29 @@ void ExtentCensus::apply_changes(const MapState& state, const MapState::Changes&
     locations_.resize(std::to_underlying(disk) + 1, domains.get_location(disk));
   }
 
-  for (const ExtentId start : changes.pages) {
+  if (changes.is_complete) {
+    state.visit_pages([&](ExtentId, const SharedPage& page) { count_page(page, nullptr, 1); });
+  }
+  for (const auto& [start, previous_page] : changes.pages) {
     const SharedPage page = state.share_page(start);
-    const SharedPage previous_page = std::exchange(pages_[start], page);
-    if (!page) pages_.erase(start);
-    for (size_t index = 0; index < kEntriesPerPage; ++index) {
-      const ReplicaSet* before = find_disks(previous_page, index);
-      const ReplicaSet* after = find_disks(page, index);
-      if (before != nullptr && after != nullptr && *before == *after) continue;
-      if (before != nullptr) count_extent(*before, -1);
-      if (after != nullptr) count_extent(*after, 1);
-    }
+    count_page(previous_page, page, -1);
+    count_page(page, previous_page, 1);
   }
 
   for (const DiskId disk : changes.disk_records) {
     Location& location = locations_[std::to_underlying(disk)];
     if (location == domains.get_location(disk)) continue;
-    const ExtentSet& extents = state.get_disk_extents(disk);
+    const DiskExtents extents = state.get_disk_extents(disk);
     for (const ExtentId extent : extents) count_extent(state.find_entry(extent)->current, -1);
     location = domains.get_location(disk);
     for (const ExtentId extent : extents) count_extent(state.find_entry(extent)->current, 1);
+  }
+}
+
+void ExtentCensus::count_page(const SharedPage& page, const SharedPage& other, int64_t increment) {
+  for (uint32_t index = 0; page && index < page->get_entry_count(); ++index) {
+    if (other && page->has_equal_entry(*other, index)) continue;
+    count_extent(page->get_current_set(index), increment);
   }
 }
 

@@ -28,10 +28,11 @@ class ExtentCensus {
   uint64_t count_over_limit(const FailureDomains& domains) const;
 
  private:
+  /// Counts the entries of `page` that differ from those of `other`. Both may be null.
+  void count_page(const SharedPage& page, const SharedPage& other, int64_t increment);
   void count_extent(const ReplicaSet& disks, int64_t increment);
 
-  /// The state that the counts describe.
-  boost::unordered_flat_map<ExtentId, SharedPage> pages_;
+  /// The locations that the counts describe.
   std::vector<FailureDomains::Location> locations_;
 
   Histogram server_counts_{};

@@ -76,7 +76,7 @@ Task<void> assess_copies(const ControllerState& controller, const Outage& reques
   };
   LoopSlicer slicer(kExtentsPerRound);
   for (const DiskId disk : requested.disks) {
-    const ExtentSet& extents = controller.get_map().get_disk_extents(disk);
+    const DiskExtents extents = controller.get_map().get_disk_extents(disk);
     controller.get_map().visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
       for (const ReplicaSet& disks : entry->get_copy_sets()) {
         if (contains_disk(disks, disk)) assess_copy_set(extent, disks);
@@ -126,7 +126,7 @@ Task<void> assess_reservations(const ControllerState& controller, const Outage& 
   uint64_t required_bytes = 0;
   LoopSlicer slicer(kExtentsPerRound);
   for (const DiskId disk : outage.disks) {
-    const ExtentSet& extents = state.get_disk_extents(disk);
+    const DiskExtents extents = state.get_disk_extents(disk);
     state.visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
       const VolumeRecord* volume = state.find_volume(extent.volume);
       if (volume == nullptr || !volume->holds_name() || volume->reserved_bytes == 0 ||

@@ -37,7 +37,7 @@ Task<Result<void>> EntryCommitter::commit(Change change, bool is_urgent) {
   for (MemberJoin& join : change.entry.joins) {
     if (join.epoch == change.entry.epoch) join.revision = cache_.get_state().get_revision();
   }
-  if (const ExtentEntry* previous = cache_.get_state().find_entry(change.extent)) {
+  if (const FoundEntry previous = cache_.get_state().find_entry(change.extent)) {
     record_member_change(change.entry, *previous, cache_.get_timeline());
   }
   const auto request = std::make_shared<Request>(std::move(change));
@@ -50,7 +50,7 @@ Task<Result<void>> EntryCommitter::commit(Change change, bool is_urgent) {
 
 bool EntryCommitter::complete_if_decided(Request& request) const {
   const Change& change = request.change;
-  const ExtentEntry* stored = cache_.get_state().find_entry(change.extent);
+  const FoundEntry stored = cache_.get_state().find_entry(change.extent);
   if (stored != nullptr &&
       std::to_underlying(stored->epoch) + 1 == std::to_underlying(change.entry.epoch) &&
       std::ranges::none_of(list_removable_targets(cache_.get_state(), *stored, change.entry),
@@ -91,9 +91,10 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
       continue;
     }
     lanes_[lane_index].batch.push_back(request);
-    const ExtentEntry& stored = *state.find_entry(change.extent);
-    ExtentEntry& entry = pages.try_emplace(start, *state.find_page(start))
-                             .first->second[change.extent.index % kEntriesPerPage];
+    const ExtentEntry stored = *state.find_entry(change.extent);
+    ExtentPage& page = pages[start];
+    if (page.empty()) page = state.decode_page(start);
+    ExtentEntry& entry = page[change.extent.index % kEntriesPerPage];
     if (entry.epoch != stored.epoch) continue;  // An earlier request of this batch has won.
     entry = change.entry;
     for (const DiskRecord* record : list_removable_targets(state, stored, entry)) {

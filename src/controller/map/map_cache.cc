@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kReloadDelay = 100ms;
 constexpr Duration kConflictDeliveryTimeout = 20ms;
-constexpr size_t kMaximumConflicts = 32;
 /// Accompanies each leader record, and holds a LeaderPosition.
 constexpr std::string_view kLeaderPositionKey = "leader_position";
 
@@ -116,7 +115,7 @@ Task<Result<void>> MapCache::record_rollback() {
   EVAC_CO_TRY(co_await store_.load_snapshot([&](const KeyValue& key, Revision modified) {
     if (key.key != kClusterKey) return;
     stored_value = key.value;
-    transaction.conditions[0].revision = modified;
+    transaction.conditions[0].revision = key.value ? modified : Revision::none;
   }));
   if (stored_value) {
     const Result<ClusterRecord> stored = decode_record<ClusterRecord>(*stored_value);
@@ -281,7 +280,11 @@ Task<Result<Revision>> MapCache::update(Builder builder) {
     Result<Revision> revision = co_await commit(std::move(transaction));
     if (revision || revision.error().code != ErrorCode::conflict) co_return revision;
   }
-  co_return make_error(ErrorCode::retry, "the map update conflicted {} times", kMaximumConflicts);
+  co_return std::unexpected(make_contention_error());
+}
+
+Error MapCache::make_contention_error() {
+  return {ErrorCode::retry, fmt::format("the map update conflicted {} times", kMaximumConflicts)};
 }
 
 }  // namespace evac

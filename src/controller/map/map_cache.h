@@ -16,6 +16,10 @@ class MapCache {
   /// Adds the changes that the given state calls for, if any, to a transaction.
   using Builder = std::function<Result<void>(const MapState&, Transaction&)>;
 
+  /// An update fails with `make_contention_error` after this many conflicts.
+  static constexpr size_t kMaximumConflicts = 32;
+  static Error make_contention_error();
+
   MapCache(MapStore& store, Revision revision_base)
       : store_(store, revision_base), revision_base_(revision_base) {}
 

@@ -36,7 +36,13 @@ MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& cha
       is_complete(changes.is_complete),
       cluster(state.get_cluster()) {
   pages.reserve(changes.pages.size());
-  for (const ExtentId start : changes.pages) pages.emplace_back(start, state.share_page(start));
+  for (const auto& [start, previous] : changes.pages) {
+    pages.emplace_back(start, state.share_page(start));
+  }
+  if (is_complete) {
+    state.visit_pages(
+        [&](ExtentId start, const SharedPage& page) { all_pages.assign_slot(start, page); });
+  }
   for (const VolumeId id : changes.volumes) {
     const VolumeRecord* volume = state.find_volume(id);
     std::optional<Volume>& value = volumes.emplace_back(id, std::nullopt).second;
@@ -51,18 +57,11 @@ MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& cha
 
 void MapView::apply_update(const MapViewUpdate& update) {
   if (update.is_complete) {
-    pages_.clear();
-    pages_.reserve(update.pages.size());
+    pages_ = update.all_pages;
     volumes_.clear();
     disks_.clear();
   }
-  for (const auto& [start, page] : update.pages) {
-    if (page) {
-      pages_[start] = page;
-    } else {
-      pages_.erase(start);
-    }
-  }
+  for (const auto& [start, page] : update.pages) pages_.assign_slot(start, page);
   for (const auto& [id, volume] : update.volumes) {
     if (volume) {
       volumes_[id] = *volume;
@@ -109,15 +108,14 @@ std::vector<DiskLocation> MapView::locate_disks(std::span<const DiskId> disks) c
 Result<LookupExtentsRequest::Response> MapView::collect_entries(ExtentId first,
                                                                 uint32_t count) const {
   EVAC_TRY(check_reconciled(*cluster_));
-  const auto get_rest_of_page = [&](ExtentId extent) -> std::span<const ExtentEntry> {
-    const auto found = pages_.find(get_page_start(extent));
-    const size_t index = extent.index % kEntriesPerPage;
-    if (found == pages_.end() || index >= found->second->size()) return {};
-    return std::span(*found->second).subspan(index);
+  const auto find_entry = [&](uint32_t offset) {
+    const ExtentId extent{first.volume, first.index + offset};
+    const SharedPage* page = pages_.find_slot(extent);
+    return page != nullptr ? (*page)->find_entry(extent.index % kEntriesPerPage) : FoundEntry();
   };
-  std::span<const ExtentEntry> rest = get_rest_of_page(first);
-  if (rest.empty()) return std::unexpected(make_missing_extent_error(first));
-  if (count == 1 && rest.front().is_unconfirmed) {
+  const FoundEntry first_entry = find_entry(0);
+  if (!first_entry) return std::unexpected(make_missing_extent_error(first));
+  if (count == 1 && first_entry->is_unconfirmed) {
     return std::unexpected(make_unconfirmed_extent_error(first));
   }
 
@@ -129,10 +127,10 @@ Result<LookupExtentsRequest::Response> MapView::collect_entries(ExtentId first,
   response.entries.reserve(count);
   boost::unordered_flat_set<DiskId> seen_disks(kReplicaCount * count);
   DiskList disks;
-  for (uint32_t offset = 0; offset < count; ++offset, rest = rest.subspan(1)) {
-    if (rest.empty()) rest = get_rest_of_page({first.volume, first.index + offset});
-    if (rest.empty() || rest.front().is_unconfirmed) break;
-    for (const DiskId disk : response.entries.emplace_back(rest.front()).get_members()) {
+  for (uint32_t offset = 0; offset < count; ++offset) {
+    FoundEntry entry = find_entry(offset);
+    if (!entry || entry->is_unconfirmed) break;
+    for (const DiskId disk : response.entries.emplace_back(*std::move(entry)).get_members()) {
       if (seen_disks.insert(disk).second) disks.push_back(disk);
     }
   }

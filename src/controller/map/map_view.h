@@ -19,6 +19,8 @@ struct MapViewUpdate {
   /// The update lists the whole map, and replaces the view.
   bool is_complete;
   std::optional<ClusterRecord> cluster;
+  /// Set instead of `pages` if the update is complete.
+  PageTable<SharedPage> all_pages;
   /// A null page, or an absent volume, was deleted.
   std::vector<std::pair<ExtentId, SharedPage>> pages;
   std::vector<std::pair<VolumeId, std::optional<Volume>>> volumes;
@@ -56,7 +58,7 @@ class MapView {
   Revision revision_ = Revision::none;
   TimePoint change_time_;
   std::optional<ClusterRecord> cluster_;
-  boost::unordered_flat_map<ExtentId, SharedPage> pages_;
+  PageTable<SharedPage> pages_;
   boost::unordered_flat_map<VolumeId, MapViewUpdate::Volume> volumes_;
   boost::unordered_flat_map<DiskId, DiskLocation> disks_;
   Signal changed_;

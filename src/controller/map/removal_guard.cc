@@ -25,7 +25,7 @@ std::vector<const DiskRecord*> list_removable_targets(const MapState& state,
 /// empty disk is rewritten, because constant rewrites would starve the record's other writers.
 void guard_against_removal(Transaction& transaction, const MapState& state,
                            const DiskRecord& record) {
-  const ExtentSet& extents = state.get_disk_extents(record.id);
+  const DiskExtents extents = state.get_disk_extents(record.id);
   if (extents.empty()) {
     DiskRecord refilled = record;
     if (!record.is_lost()) {

@@ -33,7 +33,7 @@ Result<void> add_missing_entries(const MapState& state, const VolumeRecord& volu
   std::set<DiskId> guarded_disks;
   while (has_next_entry()) {
     const std::string key = make_page_key(extent);
-    ExtentPage page = state.find_page(extent) != nullptr ? *state.find_page(extent) : ExtentPage();
+    ExtentPage page = state.decode_page(extent);
     for (; page.size() < kEntriesPerPage && has_next_entry(); ++extent.index) {
       page.push_back(EVAC_TRY(make_entry(extent)));
       // No disk is removed during a recovery.

@@ -22,8 +22,8 @@ Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id) {
   return make_error(ErrorCode::not_found, "volume={} was deleted", id);
 }
 
-Task<Result<Revision>> update_volume(MapCache& cache, VolumeId id, VolumeEditor edit) {
-  co_return co_await cache.update(
+Task<Result<Revision>> update_volume(GroupCommitter& committer, VolumeId id, VolumeEditor edit) {
+  co_return co_await committer.update(
       [&](const MapState& state, Transaction& transaction) -> Result<void> {
         VolumeRecord volume = EVAC_TRY(find_ready_volume(state, id));
         const std::string previous_encoding = encode_value(volume);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/map/map_cache.h"
+#include "controller/map/group_committer.h"
 #include "map/volume_reference.h"
 
 namespace evac {
@@ -17,7 +17,7 @@ Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id);
 /// Edits a volume's record, and can add events to the transaction.
 using VolumeEditor = std::function<Result<void>(VolumeRecord&, Transaction&)>;
 
-/// MapCache::update of the record of a ready volume, which is written only if `edit` changes it.
-Task<Result<Revision>> update_volume(MapCache& cache, VolumeId id, VolumeEditor edit);
+/// Updates the record of a ready volume, which is written only if `edit` changes it.
+Task<Result<Revision>> update_volume(GroupCommitter& committer, VolumeId id, VolumeEditor edit);
 
 }  // namespace evac

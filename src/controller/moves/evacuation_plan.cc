@@ -73,7 +73,7 @@ class Planner {
       plan_.disks.push_back(id);
       plan_.byte_count += disk.report.usage.used_bytes;
       for (const ExtentId extent : state_.get_disk_extents(id)) {
-        const ReplicaSet& disks = state_.find_entry(extent)->current;
+        const ReplicaSet disks = state_.find_entry(extent)->current;
         const auto* first = std::ranges::find_if(disks, [&](DiskId d) { return is_draining(d); });
         if (first == disks.end() || *first != id) continue;
         extents.push_back(disks);

@@ -173,7 +173,7 @@ uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& en
 std::set<DiskId> list_needed_holders(const Fleet& fleet, const MapState& state) {
   std::set<DiskId> holders;
   for (const ExtentId extent : state.get_extents_with_former_holders()) {
-    const ExtentEntry& entry = *state.find_entry(extent);
+    const ExtentEntry entry = *state.find_entry(extent);
     // The entry keeps its list after the lost blocks are rewritten or restored.
     if (count_copies(fleet, extent, entry) == kReplicaCount) continue;
     for (const DiskId id : entry.former_holders) {

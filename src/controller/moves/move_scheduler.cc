@@ -97,7 +97,7 @@ void MoveScheduler::erase_ended_moves() {
 }
 
 std::optional<Urgency> MoveScheduler::classify(ExtentId extent) const {
-  const ExtentEntry* entry = controller_.get_map().find_entry(extent);
+  const FoundEntry entry = controller_.get_map().find_entry(extent);
   if (entry == nullptr || rebalancer_.is_moving(extent)) return std::nullopt;
   return classify_extent(controller_.fleet, controller_.get_map(), extent, *entry);
 }
@@ -115,7 +115,7 @@ Task<void> MoveScheduler::find_misplaced_extents() {
     }
     std::vector<ExtentId> misplaced;
     for (ExtentId extent{};;) {
-      if (const ExtentEntry* entry = state.find_entry(extent)) {
+      if (const FoundEntry entry = state.find_entry(extent)) {
         if (find_misplacement(controller_.fleet, state, *entry)) misplaced.push_back(extent);
         ++extent.index;
       } else {
@@ -131,21 +131,11 @@ Task<void> MoveScheduler::find_misplaced_extents() {
 }
 
 Task<std::vector<ExtentId>> MoveScheduler::collect_candidates() {
-  const Fleet& fleet = controller_.fleet;
   const MapState& state = controller_.get_map();
   std::vector<ExtentId> candidates = misplaced_extents_;
-  const auto add_candidates = [&](const ExtentSet& extents) {
-    candidates.insert(candidates.end(), extents.begin(), extents.end());
-    return extents.size();
-  };
-  add_candidates(state.get_moving_extents());
-  LoopSlicer slicer(8 * kExtentsPerRound);
-  // NOLINTNEXTLINE(modernize-loop-convert): disks are added while this task is suspended.
-  for (size_t index = 0; index < fleet.get_disks().size(); ++index) {
-    const FleetDisk& disk = fleet.get_disks()[index];
-    if (!needs_attention(disk)) continue;
-    if (slicer.add_steps(add_candidates(state.get_disk_extents(disk.record.id))))
-      co_await yield_round();
+  std::ranges::copy(state.get_moving_extents(), std::back_inserter(candidates));
+  if (!co_await candidates_.collect_extents(controller_.fleet, state, candidates)) {
+    std::ranges::copy(std::views::keys(deferrals_), std::back_inserter(candidates));
   }
   co_return candidates;
 }
@@ -362,7 +352,7 @@ void MoveScheduler::summarize_moves(LeaderRecord& record) const {
     const auto running = moves_.find(extent);
     if (running != moves_.end() && running->second->move.is_copying()) continue;
     if (blocked.extent_count++ == 0) blocked.reason = deferral.blocking_error->message;
-    const ExtentEntry* entry = controller_.get_map().find_entry(extent);
+    const FoundEntry entry = controller_.get_map().find_entry(extent);
     if (!deferral.lacks_space() || entry == nullptr) continue;
     for (const DiskId disk : entry->current) {
       const bool has_missed_writes =

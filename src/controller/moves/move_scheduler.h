@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/moves/extent_move.h"
+#include "controller/moves/move_candidates.h"
 #include "controller/moves/reachability_monitor.h"
 #include "controller/moves/rebalancer.h"
 
@@ -75,6 +76,7 @@ class MoveScheduler {
   ControllerState& controller_;
   ReachabilityMonitor reachability_;
   Rebalancer rebalancer_;
+  MoveCandidates candidates_;
   Queues queues_;
   std::array<size_t, Urgency::kRankCount> running_counts_{};
   std::array<size_t, Urgency::kRankCount> planning_counts_{};

@@ -41,7 +41,7 @@ bool is_leaving_unreachable_rack(const ControllerState& controller, const Extent
 
 bool ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
                                          uint32_t failure_count) {
-  const ExtentEntry* stored = controller_.get_map().find_entry(extent);
+  const FoundEntry stored = controller_.get_map().find_entry(extent);
   if (stored == nullptr ||
       (error.code != ErrorCode::unavailable && error.code != ErrorCode::timeout))
     return false;
@@ -86,7 +86,7 @@ void ReachabilityMonitor::exclude_shard(const std::string& address) {
 }
 
 bool ReachabilityMonitor::admit_move(ExtentId extent, MoveKind kind) {
-  const ExtentEntry& entry = *controller_.get_map().find_entry(extent);
+  const ExtentEntry entry = *controller_.get_map().find_entry(extent);
   if (is_leaving_unreachable_rack(controller_, entry)) {
     rack_exclusion_end_ = get_now() + kRackExclusionPeriod;
   }

@@ -67,12 +67,12 @@ bool RebalanceSelector::is_healthy(DiskId disk, Purpose purpose) const {
          !Placement(fleet_, state_).is_unreachable(disk);
 }
 
-const ExtentEntry* RebalanceSelector::find_settled_entry(ExtentId extent, Purpose purpose) const {
-  const ExtentEntry* entry = state_.find_entry(extent);
+FoundEntry RebalanceSelector::find_settled_entry(ExtentId extent, Purpose purpose) const {
+  const FoundEntry entry = state_.find_entry(extent);
   const bool is_settled =
       entry != nullptr && !entry->is_moving() &&
       std::ranges::all_of(entry->current, [&](DiskId disk) { return is_healthy(disk, purpose); });
-  return is_settled ? entry : nullptr;
+  return is_settled ? entry : FoundEntry();
 }
 
 std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_limit_moves(
@@ -94,7 +94,7 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_limit_moves(
       continue;
     }
     ++scan_position_.index;
-    const ExtentEntry* entry = find_settled_entry(extent, Purpose::leveling);
+    const FoundEntry entry = find_settled_entry(extent, Purpose::leveling);
     if (entry == nullptr || placement.count_violations(entry->current) == Violations()) continue;
     ++attempt_count;
     if (placement.separate_batches(*entry, state_.get_cluster()->get_extent_size()) !=
@@ -197,7 +197,7 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
       if (is_new) sample->second = sample_extents(source.disk);
       if (sample->second.empty()) continue;
       const ExtentId extent = sample->second[get_random().draw_below(sample->second.size())];
-      const ExtentEntry* entry = find_settled_entry(extent, purpose);
+      const FoundEntry entry = find_settled_entry(extent, purpose);
       // Batches must not keep a disk too full for writes or moves. The first attempts respect them.
       const bool do_batches_yield =
           is_space_needed &&

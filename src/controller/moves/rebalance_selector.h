@@ -44,7 +44,7 @@ class RebalanceSelector {
   bool has_blocked_moves() const;
   size_t count_startable_moves(size_t running_count) const;
   bool is_healthy(DiskId disk, Purpose purpose) const;
-  const ExtentEntry* find_settled_entry(ExtentId extent, Purpose purpose) const;
+  FoundEntry find_settled_entry(ExtentId extent, Purpose purpose) const;
   double get_gap(double fill_gap, double extent_count, const Level& first,
                  const Level& second) const;
   std::vector<Proposal> select_limit_moves(size_t maximum_count);

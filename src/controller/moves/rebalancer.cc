@@ -61,7 +61,7 @@ bool Rebalancer::is_moving(ExtentId extent) const {
 void Rebalancer::cancel_outdated_moves() {
   std::erase_if(moves_, [&](const auto& element) {
     const auto& [extent, running] = element;
-    const ExtentEntry* entry = controller_.get_map().find_entry(extent);
+    const FoundEntry entry = controller_.get_map().find_entry(extent);
     if (entry == nullptr) return true;
     DiskList disks = entry->get_members();
     if (running.proposal.target != DiskId::none) disks.push_back(running.proposal.target);

@@ -11,19 +11,18 @@ typename Map::mapped_type get_or_zero(const Map& map, typename Map::key_type key
 
 }  // namespace
 
-StripeSpread::StripeSpread(const Fleet& fleet, uint32_t stripe_width)
-    : fleet_(fleet), group_copy_count_(kReplicaCount * stripe_width) {
+WritableCapacity::WritableCapacity(const Fleet& fleet) {
   for (const FleetDisk& disk : fleet.get_disks()) {
     if (!fleet.is_writable(disk) || disk.record.is_flagged()) continue;
-    ++disk_count_;
-    total_capacity_bytes_ += disk.record.capacity_bytes;
-    server_capacities_[get_server(disk.record.id)] += disk.record.capacity_bytes;
+    ++disk_count;
+    total_bytes += disk.record.capacity_bytes;
+    bytes_by_server[disk.server_number] += disk.record.capacity_bytes;
   }
 }
 
 uint64_t StripeSpread::compute_share(uint64_t capacity_bytes) const {
   return divide_rounding_up(group_copy_count_ * capacity_bytes,
-                            std::max<uint64_t>(total_capacity_bytes_, 1));
+                            std::max<uint64_t>(capacity_->total_bytes, 1));
 }
 
 bool StripeSpread::has_excess() const {
@@ -53,7 +52,7 @@ std::pair<uint32_t, uint32_t> StripeSpread::count_excess(DiskId disk) const {
   return {count_above_share(get_or_zero(disk_counts_, disk),
                             fleet_.get_disk(disk).record.capacity_bytes),
           count_above_share(get_or_zero(server_counts_, server),
-                            get_or_zero(server_capacities_, server))};
+                            get_or_zero(capacity_->bytes_by_server, server))};
 }
 
 }  // namespace evac

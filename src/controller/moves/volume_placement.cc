@@ -20,9 +20,10 @@ uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume)
   const uint64_t unit_count =
       divide_rounding_up(volume.size_bytes, volume.stripe_unit_blocks * kBlockSize);
   // More extents than disks would add only seeks.
-  const uint64_t disk_count = std::ranges::count_if(
-      state.get_disks(), [](const auto& disk) { return disk.second.has_capacity(); });
-  return std::min<uint64_t>({kDefaultStripeWidth, unit_count, disk_count});
+  const uint64_t disk_count = std::ranges::distance(state.get_disks() | std::views::values |
+                                                    std::views::filter(&DiskRecord::has_capacity) |
+                                                    std::views::take(kDefaultStripeWidth));
+  return std::min(unit_count, disk_count);
 }
 
 }  // namespace
@@ -48,21 +49,23 @@ Result<void> choose_stripes(const MapState& state, std::optional<uint32_t> width
   return {};
 }
 
-VolumePlacement::VolumePlacement(const Fleet& fleet, const MapState& state,
-                                 const VolumeRecord& volume, uint64_t reserved_bytes)
+VolumePlacement::VolumePlacement(const Fleet& fleet,
+                                 std::shared_ptr<const WritableCapacity> capacity,
+                                 const MapState& state, const VolumeRecord& volume,
+                                 uint64_t reserved_bytes)
     : fleet_(fleet),
       id_(volume.id),
       layout_(*state.get_cluster(), volume),
       previous_reserved_bytes_(volume.reserved_bytes),
       reserved_bytes_(std::max(reserved_bytes, volume.reserved_bytes)) {
-  if (layout_.is_striped()) spread_.emplace(fleet, layout_.get_stripe_width());
+  if (layout_.is_striped()) spread_.emplace(fleet, std::move(capacity), layout_.get_stripe_width());
   if (spread_ && spread_->has_disk_for_each_copy()) plan_retry_count_ = kFirstPlanRetryCount;
 }
 
 void VolumePlacement::start_transaction(const MapState& state) {
   const uint32_t extent_count = state.get_extent_count(id_);
   for (; reserved_bytes_ > 0 && committed_count_ < extent_count; ++committed_count_) {
-    for (const DiskId disk : state.find_entry({id_, committed_count_})->get_write_set()) {
+    for (const DiskId disk : auto(state.find_entry({id_, committed_count_})->get_write_set())) {
       committed_bytes_[disk] += get_added_bytes(committed_count_);
     }
   }

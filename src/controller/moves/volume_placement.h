@@ -13,8 +13,8 @@ Result<void> choose_stripes(const MapState& state, std::optional<uint32_t> width
 class VolumePlacement {
  public:
   /// The disks must have the space to raise the volume's reservation to `reserved_bytes`.
-  VolumePlacement(const Fleet& fleet, const MapState& state, const VolumeRecord& volume,
-                  uint64_t reserved_bytes);
+  VolumePlacement(const Fleet& fleet, std::shared_ptr<const WritableCapacity> capacity,
+                  const MapState& state, const VolumeRecord& volume, uint64_t reserved_bytes);
 
   /// Forgets the choices that `state` does not hold.
   void start_transaction(const MapState& state);

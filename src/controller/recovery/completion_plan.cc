@@ -87,7 +87,7 @@ class CompletionPlanner {
 
   ExtentPage& get_page(ExtentId extent) {
     const auto [page, is_new] = pages_.try_emplace(get_page_start(extent));
-    if (is_new && state_.find_page(extent) != nullptr) page->second = *state_.find_page(extent);
+    if (is_new) page->second = state_.decode_page(extent);
     return page->second;
   }
 
@@ -100,7 +100,7 @@ class CompletionPlanner {
   Result<ExtentEntry> resolve_entry(ExtentId extent, const VolumeRecord& volume) {
     const bool is_accepted = accepted_volumes_.contains(extent.volume);
     ExtentEntry entry =
-        planner_.resolve_entry(extent, volume.is_layout_unknown, state_.find_entry(extent));
+        planner_.resolve_entry(extent, volume.is_layout_unknown, state_.find_entry(extent).get());
     if (!entry.is_unconfirmed || !is_accepted) return entry;
     for (const DiskRecord* disk : awaited_disks_) {
       if (disk->is_unreconciled || entry.has_member(disk->id)) return make_absent_disk_error(*disk);
@@ -212,7 +212,7 @@ std::optional<ExtentId> find_unmerged_extent(const MapEvidence& evidence, const 
     if (volume == nullptr || volume->state == VolumeState::deleting) continue;
     for (const auto& [index, holdings] : found.extents) {
       const ExtentId extent{id, index};
-      const ExtentEntry* entry = state.find_entry(extent);
+      const FoundEntry entry = state.find_entry(extent);
       if (entry == nullptr || entry->is_unconfirmed) continue;
       holdings->visit_data_holders([&](uint32_t source_index, const ExtentEntry* stored) {
         const DiskRecord& disk = evidence.sources[source_index];

@@ -100,7 +100,7 @@ void RecordFeed::add_group_records(const std::set<uint32_t>& groups, RecordUpdat
 }
 
 std::optional<RecordUpdate> RecordFeed::make_update(
-    const HeartbeatRequest& request, bool is_snapshot,
+    const HeartbeatRequest& request, bool is_snapshot, std::optional<Revision> base_revision,
     const boost::unordered_flat_set<VolumeId>& volumes) const {
   const MapState& state = cache_.get_state();
   RecordUpdate update{.timeline = state.find_timeline(state.get_revision()),
@@ -115,19 +115,19 @@ std::optional<RecordUpdate> RecordFeed::make_update(
     const auto found = volumes_.find(id);
     if (found != volumes_.end()) update.records.push_back(found->second);
   }
-  const bool has_whole_groups = is_snapshot || request.revision < regrouping_revision_;
+  const bool has_whole_groups = is_snapshot || base_revision < regrouping_revision_;
   if (has_whole_groups) add_group_records(groups, update);
   if (is_snapshot) {
     for (const auto& [key, copy] : common_records_) update.records.push_back(copy);
-    return update;
   }
+  if (!base_revision) return update;
   const auto is_needed = [&](const std::string& key) {
     if (key.starts_with(kVolumePrefix)) return !volumes.contains(*parse_volume_key(key));
-    if (!key.starts_with(kDiskPrefix)) return true;
+    if (!key.starts_with(kDiskPrefix)) return !is_snapshot;
     return !has_whole_groups && groups.contains(grouping_.get_group(*parse_disk_key(key)));
   };
   for (const auto& [order, copy] : std::views::reverse(changes_)) {
-    if (copy->revision <= request.revision) break;
+    if (copy->revision <= *base_revision) break;
     if (is_needed(copy->key)) update.records.push_back(*copy);
   }
   return update;

@@ -15,7 +15,9 @@ class RecordFeed {
   explicit RecordFeed(MapCache& cache);
 
   /// Returns the records that the shard lacks, given that its update has extents of `volumes`.
+  /// `base_revision` is absent if no disk of the shard continues from an earlier update.
   std::optional<RecordUpdate> make_update(const HeartbeatRequest& request, bool is_snapshot,
+                                          std::optional<Revision> base_revision,
                                           const boost::unordered_flat_set<VolumeId>& volumes) const;
 
  private:

@@ -45,7 +45,7 @@ bool is_accounted_for(const MapState& state, const UnassignedExtent& extent,
   const VolumeId id = extent.extent.volume;
   if (const VolumeRecord* volume = state.find_volume(id)) {
     if (is_other_volume(*volume, extent)) return false;
-    const ExtentEntry* entry = state.find_entry(extent.extent);
+    const FoundEntry entry = state.find_entry(extent.extent);
     if (entry == nullptr) {
       // An empty extent keeps the record of a growth that a rebuild has missed on its disk.
       return volume->state == VolumeState::deleting ||
@@ -80,7 +80,7 @@ std::vector<ExtentId> list_accounted_extents(const MapState& state,
 
 bool has_missed_writes(const MapState& state, const UnassignedExtent& extent) {
   const VolumeRecord* volume = state.find_volume(extent.extent.volume);
-  const ExtentEntry* entry = state.find_entry(extent.extent);
+  const FoundEntry entry = state.find_entry(extent.extent);
   return extent.has_data && extent.entry && volume != nullptr && entry != nullptr &&
          volume->state != VolumeState::deleting && !is_other_volume(*volume, extent) &&
          !entry->is_unconfirmed &&

@@ -14,7 +14,9 @@
 namespace evac {
 namespace {
 
-constexpr size_t kExtentsPerRound = 1024;
+constexpr size_t kExtentsPerRound = 8192;
+/// Reading an entry takes as long as visiting this many extent numbers.
+constexpr size_t kNumbersPerEntry = 16;
 
 DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t extent_count) {
   // Commands act on the map, so a failure that only a heartbeat has reported is shown as offline.
@@ -51,12 +53,12 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
     status.min_copies = fleet.get_census().count_single_servers() > 0 ? 1 : 2;
   }
   ExtentBitmap visited;
-  ExtentBitmap failing;
-  ExtentBitmap at_risk;
+  ExtentNumberSet failing;
+  ExtentNumberSet at_risk;
   AwaitedDisks awaited_disks(fleet);
   const auto count_degraded = [&](ExtentId extent) {
     if (visited.insert_extent(extent) == 0) return;
-    const ExtentEntry* entry = state.find_entry(extent);
+    const FoundEntry entry = state.find_entry(extent);
     if (entry == nullptr) return;
     const uint32_t copy_count = count_copies(fleet, extent, *entry);
     status.min_copies = std::min(status.min_copies, copy_count);
@@ -65,10 +67,18 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
       ++status.extents_degraded;
     }
   };
-  const auto count_at_risk = [&](ExtentId extent) {
-    // The first visit stands for one failing copy, which saves reading most entries.
-    if (failing.insert_extent(extent) == 1 || !is_at_risk(fleet, *state.find_entry(extent))) return;
-    status.extents_at_risk += at_risk.insert_extent(extent);
+  // Returns its cost in entries read.
+  const auto count_at_risk = [&](const DiskExtents& extents) {
+    size_t entry_count = extents.size() / kNumbersPerEntry;
+    for (const uint32_t number : extents.get_numbers()) {
+      // The first visit stands for one failing copy, which saves reading most entries.
+      if (failing.insert_number(number)) continue;
+      ++entry_count;
+      if (is_at_risk(fleet, *state.find_entry(extents.get_extent(number)))) {
+        status.extents_at_risk += at_risk.insert_number(number) ? 1 : 0;
+      }
+    }
+    return entry_count;
   };
   LoopSlicer slicer(kExtentsPerRound);
   // NOLINTNEXTLINE(modernize-loop-convert): disks are added while this task is suspended.
@@ -80,12 +90,12 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
     const bool is_failing = disk.record.is_flagged() || disk.record.is_lost();
     size_t step_count = 1 + report.degraded_extents.size();
     std::ranges::for_each(report.degraded_extents, count_degraded);
-    if (is_wholly_degraded || is_failing) {
-      const ExtentSet& extents = state.get_disk_extents(disk.record.id);
-      if (is_wholly_degraded) std::ranges::for_each(extents, count_degraded);
-      if (is_failing) std::ranges::for_each(extents, count_at_risk);
+    if (is_wholly_degraded) {
+      const DiskExtents extents = state.get_disk_extents(disk.record.id);
+      std::ranges::for_each(extents, count_degraded);
       step_count += extents.size();
     }
+    if (is_failing) step_count += count_at_risk(state.get_disk_extents(disk.record.id));
     if (slicer.add_steps(step_count)) co_await yield_round();
   }
   awaited_disks.add_check(state, status.checks);

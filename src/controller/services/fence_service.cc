@@ -62,7 +62,7 @@ Task<Result<ShowVolumeRequest::Response>> FenceService::show_volume(
 Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
     const FenceVolumeRequest& request, const RpcServer::Peer& peer) {
   const Revision revision = EVAC_CO_TRY(co_await update_volume(
-      controller_.cache, request.volume,
+      controller_.volume_committer, request.volume,
       [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
         EVAC_TRY(check_connected(*peer));
         EVAC_TRY(check_reference(volume, request.reference));
@@ -104,7 +104,7 @@ Task<void> FenceService::wait_for_writers(VolumeId id) const {
 Task<Result<EmptyResponse>> FenceService::unfence_volume(const UnfenceVolumeRequest& request,
                                                          const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await update_volume(
-      controller_.cache, request.volume,
+      controller_.volume_committer, request.volume,
       [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
         EVAC_TRY(check_connected(*peer));
         EVAC_TRY(check_reference(volume, request.reference));

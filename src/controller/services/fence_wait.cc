@@ -44,7 +44,8 @@ std::vector<std::string> list_unfenced_servers(const ControllerState& controller
     return has_unfenced_set || can_serve_read;
   };
   for (const SharedPage& page : pages) {
-    if (std::ranges::any_of(*page, can_acknowledge)) return {servers.begin(), servers.end()};
+    if (std::ranges::any_of(page->decode_entries(), can_acknowledge))
+      return {servers.begin(), servers.end()};
   }
   return {};
 }

@@ -81,7 +81,7 @@ Task<Result<ListLostExtentsRequest::Response>> LossService::list_lost_extents(
   EVAC_CO_TRY(check_volume(state, request.volume, std::nullopt));
   ListLostExtentsRequest::Response response;
   LoopSlicer slicer(kLossScanExtentsPerRound);
-  for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({request.volume, index});
+  for (uint32_t index = 0; const FoundEntry entry = state.find_entry({request.volume, index});
        ++index) {
     if (is_lost(state, *entry)) response.extent_indices.push_back(index);
     if (entry->is_unconfirmed) response.unconfirmed_indices.push_back(index);
@@ -101,10 +101,10 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
     EVAC_CO_TRY(co_await controller_.update_map(
         peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
           EVAC_TRY(check_volume(state, request.volume, request.reference));
-          const ExtentEntry* entry = state.find_entry(extent);
+          const FoundEntry entry = state.find_entry(extent);
           if (entry == nullptr || !is_lost(state, *entry)) return {};
           if (state.find_volume(request.volume) == nullptr) return {};
-          ExtentPage page = *state.find_page(extent);
+          ExtentPage page = state.decode_page(extent);
           page[index % kEntriesPerPage] =
               EVAC_TRY(replace_lost_members(controller_.fleet, state, *entry));
           record_accepted_loss(page[index % kEntriesPerPage]);

@@ -12,7 +12,7 @@ constexpr Duration kChallengePollInterval = 20ms;
 Task<Result<Revision>> OwnerChallenger::run_challenge(VolumeId id) {
   Revision challenge = Revision::none;
   EVAC_CO_TRY(co_await update_volume(
-      controller_.cache, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+      controller_.volume_committer, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
         if (volume.has_owner() && volume.sessions.challenge == Revision::none) {
           volume.sessions.challenge = controller_.get_map().get_revision();
         }
@@ -45,7 +45,7 @@ void OwnerChallenger::answer_challenge(const VolumeRecord& volume, TimePoint tim
 
 Task<void> OwnerChallenger::withdraw_challenge(VolumeId id, Revision challenge) {
   // After a failure the challenge can expire, which is safe.
-  std::ignore = co_await update_volume(controller_.cache, id,
+  std::ignore = co_await update_volume(controller_.volume_committer, id,
                                        [&](VolumeRecord& volume, Transaction&) -> Result<void> {
                                          if (volume.sessions.challenge == challenge)
                                            volume.sessions.challenge = Revision::none;

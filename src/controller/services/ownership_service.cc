@@ -89,7 +89,7 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
     const OpenVolumeRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(check_volume_access(peer->identity, request.name));
   const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(co_await controller_.volume_committer.catch_up());
   EVAC_CO_TRY(controller_.check_reconciled());
   EVAC_CO_TRY(controller_.recovery.check_confirmed());
   const MapState& state = controller_.get_map();
@@ -135,7 +135,7 @@ Task<Result<SessionResponse>> OwnershipService::commit_event(const SessionHeader
     return {};
   };
   response.revision =
-      EVAC_CO_TRY(co_await update_volume(controller_.cache, header.volume, apply_event));
+      EVAC_CO_TRY(co_await update_volume(controller_.volume_committer, header.volume, apply_event));
   co_return response;
 }
 
@@ -162,7 +162,7 @@ Task<Result<bool>> OwnershipService::needs_challenge(const ActivateSessionReques
                                                      const RpcPeer& peer) {
   const SessionHeader& header = request.header;
   const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(co_await controller_.volume_committer.catch_up());
   const VolumeRecord volume = EVAC_CO_TRY(find_ready_volume(controller_.get_map(), header.volume));
   EVAC_CO_TRY(check_volume_access(peer.identity, volume.name));
   const SessionIdentity session{
@@ -222,7 +222,7 @@ Task<Result<void>> OwnershipService::propagate_claim(const VolumeRecord& volume,
 
 Task<void> OwnershipService::record_confirmed_fence(VolumeId id, Uuid activation_id) {
   // After a failure, the next writer confirms the fence again.
-  std::ignore = co_await update_volume(controller_.cache, id,
+  std::ignore = co_await update_volume(controller_.volume_committer, id,
                                        [&](VolumeRecord& volume, Transaction&) -> Result<void> {
                                          if (has_activation(volume, activation_id))
                                            volume.fences.is_unconfirmed = false;
@@ -276,7 +276,7 @@ Task<Result<void>> OwnershipService::displace_owner(const VolumeRecord& observed
                                                     const std::string& client) {
   const Revision challenge = EVAC_CO_TRY(co_await challenger_.run_challenge(observed.id));
   EVAC_CO_TRY(co_await update_volume(
-      controller_.cache, observed.id,
+      controller_.volume_committer, observed.id,
       [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
         if (is_fenced_client(volume, observed.owner)) return {};
         if (challenge == Revision::none || volume.sessions.challenge != challenge ||

@@ -53,9 +53,9 @@ class OwnershipService {
   SessionTable sessions_{names_};
   OwnerChallenger challenger_{controller_, sessions_, timeouts_.challenge_timeout};
   std::set<VolumeId> challenged_volumes_;
-  /// The requests that commit to etcd. The timeout is below the delay after which a client also
-  /// asks another controller.
-  AdmissionQueue volume_requests_{16, 80ms};
+  /// The requests that wait for etcd, a few groups of them. The timeout is below the delay after
+  /// which a client also asks another controller.
+  AdmissionQueue volume_requests_{256, 80ms};
   TaskScope fence_updates_;
 };
 

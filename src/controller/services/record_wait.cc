@@ -13,14 +13,15 @@ constexpr Duration kFirstPollInterval = 1ms;
 /// Returns the disks that store the record of `volume`, or, without one, the common records.
 std::vector<DiskId> list_record_holders(const MapState& state, VolumeId volume) {
   // The purge of a volume is a common record.
-  const bool is_common = state.find_volume(volume) == nullptr;
-  std::vector<DiskId> ids;
-  for (const auto& [id, disk] : state.get_disks()) {
-    if (!disk.is_lost() && is_common) ids.push_back(id);
+  if (state.find_volume(volume) == nullptr) {
+    std::vector<DiskId> ids;
+    for (const auto& [id, disk] : state.get_disks()) {
+      if (!disk.is_lost()) ids.push_back(id);
+    }
+    return ids;
   }
-  if (is_common) return ids;
   std::set<DiskId> members;
-  for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({volume, index}); ++index) {
+  for (uint32_t index = 0; const FoundEntry entry = state.find_entry({volume, index}); ++index) {
     for (const DiskId id : entry->get_members()) members.insert(id);
   }
   std::erase_if(members, [&](DiskId id) { return state.find_disk(id)->is_lost(); });
@@ -130,7 +131,7 @@ Task<Result<void>> confirm_stored_losses(const ControllerState& controller, Volu
                                          const std::set<uint32_t>& extent_indices) {
   const MapState& state = controller.get_map();
   std::set<std::vector<DiskId>> holder_sets;
-  for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({volume, index}); ++index) {
+  for (uint32_t index = 0; const FoundEntry entry = state.find_entry({volume, index}); ++index) {
     if (!extent_indices.empty() && !extent_indices.contains(index)) continue;
     if (!precedes_accepted_loss(*entry, ExtentEntry())) continue;
     std::vector<DiskId> members;

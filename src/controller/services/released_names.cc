@@ -13,7 +13,7 @@ std::string make_release_key(std::string_view name) {
 
 void add_name_release(Transaction& transaction, const MapState& state, const VolumeRecord& volume) {
   const ExtentId extent{volume.id, 0};
-  const ExtentEntry* entry = state.find_entry(extent);
+  const FoundEntry entry = state.find_entry(extent);
   if (entry == nullptr) return;
   // A disk that joins the extent later learns of the release together with its entry.
   transaction.conditions.push_back(state.make_condition(make_page_key(extent)));

@@ -17,6 +17,10 @@ size_t count_extents(const MapState& state, const HeartbeatRequest& request) {
   return extent_count;
 }
 
+Revision get_view_revision(const HeartbeatRequest& request) {
+  return request.unloaded_disks.empty() ? request.revision : request.view_revision;
+}
+
 bool is_revoked(const MapState& state, const HeartbeatRequest& request, DiskId disk) {
   const DiskRecord* record = state.find_disk(disk);
   return record == nullptr || record->is_lost() || record->shard_instance != request.shard_instance;
@@ -33,8 +37,9 @@ std::vector<HeartbeatRequest::DiskAddress> list_addresses(const MapState& state,
 
 }  // namespace
 
-ShardService::ShardService(ControllerState& controller, RpcServer& server)
-    : controller_(controller) {
+ShardService::ShardService(ControllerState& controller, RpcServer& server,
+                           size_t snapshot_page_size)
+    : controller_(controller), snapshot_page_size_(snapshot_page_size) {
   server.add_method(*this, &ShardService::answer_heartbeat);
 }
 
@@ -102,11 +107,23 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
   }
   const MapState& state = controller_.get_map();
   HeartbeatRequest::Response update{.revision = state.get_revision(),
-                                    .is_snapshot = request.needs_snapshot,
                                     .settings = state.get_settings()};
   update.cluster = state.get_cluster();
   if (request.address_cursor) update.addresses = list_addresses(state, *request.address_cursor);
   ExtentSet extents;
+  size_t page_extent_count = 0;
+  const auto choose_update_kind = [&](DiskId disk) {
+    if (contains_disk(request.unloaded_disks, disk)) {
+      page_extent_count += 1 + state.get_disk_extents(disk).size();
+      const bool is_included =
+          disk == request.unloaded_disks.front() || page_extent_count <= snapshot_page_size_;
+      return is_included ? UpdateKind::snapshot : UpdateKind::deferred;
+    }
+    const bool has_changes =
+        !(request.needs_snapshot && request.unloaded_disks.empty()) &&
+        state.collect_changed_extents(disk, get_view_revision(request), extents);
+    return has_changes ? UpdateKind::changes : UpdateKind::snapshot;
+  };
   update.disks.reserve(request.disks.size());
   for (const DiskReport& report : request.disks) {
     DiskInstruction& instruction = update.disks.emplace_back(report.disk);
@@ -116,14 +133,17 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
       instruction.is_slow = record->is_slow;
       instruction.is_removed = record->presence == DiskPresence::removed;
     }
-    update.is_snapshot |= !state.collect_changed_extents(report.disk, request.revision, extents);
+    instruction.update_kind = choose_update_kind(report.disk);
+    if (instruction.update_kind != UpdateKind::snapshot) continue;
+    const DiskExtents all = state.get_disk_extents(report.disk);
+    extents.reserve(extents.size() + all.size());
+    extents.insert(all.begin(), all.end());
   }
-  if (update.is_snapshot) {
-    extents.reserve(count_extents(state, request));
-    for (const DiskReport& report : request.disks) {
-      const ExtentSet& all = state.get_disk_extents(report.disk);
-      extents.insert(all.begin(), all.end());
-    }
+  const bool is_snapshot = update.has_snapshot();
+  std::optional<Revision> base_revision;
+  if (!is_snapshot ||
+      std::ranges::count(update.disks, UpdateKind::changes, &DiskInstruction::update_kind) > 0) {
+    base_revision = get_view_revision(request);
   }
   for (const ExtentId extent : list_accounted_extents(state, request)) extents.insert(extent);
   boost::unordered_flat_set<VolumeId> volumes(std::min(extents.size(), state.get_volumes().size()));
@@ -132,10 +152,10 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
     volumes.insert(extent.volume);
     update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
   });
-  update.copies = records_.make_update(request, update.is_snapshot, volumes);
+  update.copies = records_.make_update(request, is_snapshot, base_revision, volumes);
   if (!update.copies) update.timeline = state.find_timeline(update.revision);
   for (const VolumeRecord* volume :
-       state.list_attached_volumes(update.is_snapshot ? Revision::none : request.revision)) {
+       state.list_attached_volumes(is_snapshot ? Revision::none : request.revision)) {
     update.generations.push_back({volume->id, volume->generation});
     // Renaming or deleting a volume raises its generation.
     volumes.insert(volume->id);

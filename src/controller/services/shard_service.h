@@ -8,7 +8,7 @@ namespace evac {
 /// Serves the heartbeats of storage shards.
 class ShardService {
  public:
-  ShardService(ControllerState& controller, RpcServer& server);
+  ShardService(ControllerState& controller, RpcServer& server, size_t snapshot_page_size);
 
  private:
   Task<Result<HeartbeatRequest::Response>> answer_heartbeat(const HeartbeatRequest& request,
@@ -19,6 +19,7 @@ class ShardService {
   Result<HeartbeatRequest::Response> make_update(const HeartbeatRequest& request) const;
 
   ControllerState& controller_;
+  size_t snapshot_page_size_;
   RecordFeed records_{controller_.cache};
   /// A shard whose heartbeat waited longer would count as silent.
   AdmissionQueue snapshots_{1, kHeartbeatInterval};

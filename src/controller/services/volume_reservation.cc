@@ -17,7 +17,7 @@ constexpr Duration kPropagationTimeout = 5s;
 Task<std::vector<DiskId>> list_volume_disks(const MapState& state, VolumeId id) {
   boost::unordered_flat_set<DiskId> disks;
   LoopSlicer slicer(kReservedExtentsPerRound);
-  for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({id, index}); ++index) {
+  for (uint32_t index = 0; const FoundEntry entry = state.find_entry({id, index}); ++index) {
     for (const DiskId disk : entry->get_members()) disks.insert(disk);
     if (slicer.add_steps(1)) co_await yield_round();
   }

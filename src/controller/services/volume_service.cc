@@ -18,7 +18,7 @@ namespace {
 constexpr uint64_t kSectorSize = 512;
 /// Bounds the memory of controllers and etcd members.
 constexpr uint64_t kMaximumVolumeExtents = 1U << 20U;
-constexpr uint64_t kMaximumClusterExtents = 1U << 24U;
+constexpr uint64_t kMaximumClusterExtents = 100'000'000;
 constexpr Duration kGarbageInterval = 5s;
 /// A creation that has added no extent in this many intervals is abandoned.
 constexpr int kAbandonedIntervals = 6;
@@ -39,8 +39,11 @@ Result<void> validate_size(const MapState& state, const VolumeRecord& volume, ui
   }
   if (state.get_extent_count() - state.get_extent_count(volume.id) + extent_count >
       kMaximumClusterExtents) {
-    return make_error(ErrorCode::no_space, "size={} exceeds the limit of {} extents per cluster",
-                      size_bytes, kMaximumClusterExtents);
+    return make_error(ErrorCode::no_space,
+                      "size={} needs {} extents, but the cluster has {} and its limit is {}; thin "
+                      "volumes and the trash count in full",
+                      size_bytes, extent_count - state.get_extent_count(volume.id),
+                      state.get_extent_count(), kMaximumClusterExtents);
   }
   return {};
 }
@@ -59,11 +62,10 @@ bool is_resumable(const VolumeRecord& existing, const CreateVolumeRequest& reque
 /// given up.
 Result<void> check_not_superseded(const MapState& state, const CreateVolumeRequest& request) {
   const auto is_renamed = [&](const auto& element) {
-    const VolumeRecord& volume = element.second;
-    return volume.creation_id == request.creation_id && volume.name != request.name;
+    return state.find_volume(element.second)->name != request.name;
   };
   if (std::ranges::count(state.get_deleted_creations(), request.creation_id) == 0 &&
-      (request.creation_id == Uuid() || std::ranges::none_of(state.get_volumes(), is_renamed))) {
+      std::ranges::none_of(state.list_created_volumes(request.creation_id), is_renamed)) {
     return {};
   }
   return make_error(ErrorCode::not_found,
@@ -85,47 +87,52 @@ VolumeService::VolumeService(ControllerState& controller, RpcServer& server,
   server.add_method(*this, &VolumeService::reserve_volume);
 }
 
+Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
+                                             const MapState& state,
+                                             Transaction& transaction) const {
+  EVAC_TRY(controller_.check_reconciled());
+  EVAC_TRY(check_not_superseded(state, request));
+  if (const VolumeRecord* existing = state.find_volume(request.name)) {
+    if (existing->creation_id == request.creation_id) return existing->id;
+    // An interrupted creation is continued by any request for the same volume.
+    if (!is_resumable(*existing, request)) {
+      return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
+    }
+    VolumeRecord volume = *existing;
+    volume.creation_id = request.creation_id;
+    add_volume_change(transaction, state, volume);
+    return volume.id;
+  }
+  EVAC_TRY(check_name_released(controller_, request.name));
+  const std::string* counter = creations_.find_pending_counter();
+  const VolumeId last_id =
+      counter != nullptr ? EVAC_TRY(decode_record<VolumeId>(*counter)) : state.get_last_volume_id();
+  VolumeRecord volume{.id = id_source_(last_id),
+                      .name = request.name,
+                      .size_bytes = request.size_bytes,
+                      .is_shared = request.is_shared,
+                      .creation_id = request.creation_id};
+  EVAC_TRY(choose_stripes(state, request.stripe_width, request.stripe_unit_blocks, volume));
+  EVAC_TRY(validate_size(state, volume, request.size_bytes));
+  EVAC_TRY(Placement(controller_.fleet, state).place_new_extent());
+  if (request.is_reserved) {
+    EVAC_TRY(check_total_space(controller_.fleet, volume, request.size_bytes));
+  }
+  add_guarded_change(transaction, state, encode_record(kVolumeCounterKey, volume.id));
+  add_volume_change(transaction, state, volume);
+  return volume.id;
+}
+
 Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
   EVAC_CO_TRY(validate_name("volume", request.name, kMaximumVolumeNameLength));
   EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   VolumeId id = VolumeId::none;
-  Semaphore::Permit permit = co_await id_allocation_.acquire();
-  EVAC_CO_TRY(co_await controller_.update_map(
-      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        EVAC_TRY(controller_.check_reconciled());
-        EVAC_TRY(check_not_superseded(state, request));
-        if (const VolumeRecord* existing = state.find_volume(request.name)) {
-          id = existing->id;
-          if (existing->creation_id == request.creation_id) return {};
-          // An interrupted creation is continued by any request for the same volume.
-          if (!is_resumable(*existing, request)) {
-            return make_error(ErrorCode::already_exists, "volume '{}' already exists",
-                              request.name);
-          }
-          VolumeRecord volume = *existing;
-          volume.creation_id = request.creation_id;
-          add_volume_change(transaction, state, volume);
-          return {};
-        }
-        EVAC_TRY(check_name_released(controller_, request.name));
-        id = id_source_(state.get_last_volume_id());
-        VolumeRecord volume{.id = id,
-                            .name = request.name,
-                            .size_bytes = request.size_bytes,
-                            .is_shared = request.is_shared,
-                            .creation_id = request.creation_id};
-        EVAC_TRY(choose_stripes(state, request.stripe_width, request.stripe_unit_blocks, volume));
-        EVAC_TRY(validate_size(state, volume, request.size_bytes));
-        EVAC_TRY(Placement(controller_.fleet, state).place_new_extent());
-        if (request.is_reserved) {
-          EVAC_TRY(check_total_space(controller_.fleet, volume, request.size_bytes));
-        }
-        add_guarded_change(transaction, state, encode_record(kVolumeCounterKey, id));
-        add_volume_change(transaction, state, volume);
-        return {};
-      }));
-  permit.reset();
+  const auto build_creation = [&](const MapState& state, Transaction& transaction) -> Result<void> {
+    id = EVAC_TRY(add_creation(request, state, transaction));
+    return {};
+  };
+  EVAC_CO_TRY(co_await creations_.update(bind_to_peer(peer, build_creation), request.name));
   Result<VolumeRecord> volume =
       co_await extend_volume(id, std::nullopt, request.size_bytes, request.is_reserved, peer);
   if (!volume && volume.error().code == ErrorCode::no_space) {
@@ -227,22 +234,26 @@ Task<Result<VolumeRecord>> VolumeService::extend_volume(
     if (needs_reservation(stored)) {
       EVAC_CO_TRY(co_await raise_reservation(controller_, peer, id, reference, size_bytes));
     }
-    EVAC_CO_TRY(co_await controller_.update_map(
-        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+    EVAC_CO_TRY(co_await extensions_.update(
+        bind_to_peer(peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
           VolumeRecord volume = EVAC_TRY(find_live_volume(state, id, reference));
           volume.size_bytes = std::max(volume.size_bytes, size_bytes);
           if (needs_reservation(volume) || !has_all_entries(state, volume)) return {};
           volume.state = VolumeState::ready;
           add_volume_change(transaction, state, volume);
           return {};
-        }));
+        })));
   }
 }
 
 Task<Result<void>> VolumeService::create_entries(VolumeRecord volume, uint64_t size_bytes,
                                                  bool is_reserved, const RpcServer::Peer& peer) {
   volume.size_bytes = size_bytes;
-  VolumePlacement placement(controller_.fleet, controller_.get_map(), volume,
+  const Revision revision = controller_.get_map().get_revision();
+  if (std::exchange(capacity_revision_, revision) != revision) {
+    capacity_ = std::make_shared<const WritableCapacity>(controller_.fleet);
+  }
+  VolumePlacement placement(controller_.fleet, capacity_, controller_.get_map(), volume,
                             is_reserved ? volume.size_bytes : 0);
   const auto make_entry = [&](ExtentId extent) -> Result<ExtentEntry> {
     const Result<ReplicaSet> disks = placement.place_extent(extent.index);
@@ -253,12 +264,12 @@ Task<Result<void>> VolumeService::create_entries(VolumeRecord volume, uint64_t s
     return make_first_entry(*controller_.get_map().get_cluster(), volume.id, EVAC_TRY(disks));
   };
   while (!has_all_entries(controller_.get_map(), volume)) {
-    EVAC_CO_TRY(co_await controller_.update_map(
-        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+    EVAC_CO_TRY(co_await extensions_.update(
+        bind_to_peer(peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
           EVAC_TRY(find_live_volume(state, volume.id));
           placement.start_transaction(state);
           return add_missing_entries(state, volume, transaction, make_entry);
-        }));
+        })));
   }
   co_return {};
 }

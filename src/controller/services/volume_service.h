@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "controller/moves/stripe_spread.h"
 #include "map/volume_id.h"
 #include "protocol/admin_messages.h"
 #include "protocol/space_messages.h"
@@ -24,6 +25,9 @@ class VolumeService {
   Task<Result<VolumeRecord>> reserve_volume(const ReserveVolumeRequest& request,
                                             const RpcServer::Peer& peer);
 
+  /// Adds the record of the requested volume, unless it exists, and returns its id.
+  Result<VolumeId> add_creation(const CreateVolumeRequest& request, const MapState& state,
+                                Transaction& transaction) const;
   Task<Result<VolumeRecord>> extend_volume(VolumeId id,
                                            const std::optional<VolumeReference>& reference,
                                            uint64_t size_bytes, bool is_reserved,
@@ -33,8 +37,13 @@ class VolumeService {
 
   ControllerState& controller_;
   VolumeIdSource id_source_;
-  /// Creations take ids from one counter, so all but one of the concurrent commits would conflict.
-  Semaphore id_allocation_{1};
+  /// It takes a scan of all disks, so the creations at one revision share it.
+  std::shared_ptr<const WritableCapacity> capacity_;
+  Revision capacity_revision_ = Revision::none;
+  /// Adds volume records. All of them take their ids from one counter.
+  GroupCommitter creations_{controller_.cache, kVolumeCounterKey};
+  /// Adds entries and publishes sizes, which the counter's conflicts must not repeat.
+  GroupCommitter extensions_{controller_.cache};
 };
 
 }  // namespace evac

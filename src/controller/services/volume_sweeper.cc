@@ -68,7 +68,7 @@ class VolumeSweeper {
         return {};
       };
       if (std::ranges::count(is_extent_settled, false) == 0 &&
-          co_await update_volume(controller_.cache, id, settle_volume)) {
+          co_await update_volume(controller_.volume_committer, id, settle_volume)) {
         break;
       }
       co_await sleep_for(delay);

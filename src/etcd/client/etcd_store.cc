@@ -1,5 +1,7 @@
 #include "etcd/client/etcd_store.h"
 
+#include <map>
+
 #include "base/log.h"
 #include "etcd/client/etcd_client.h"
 #include "etcd/client/watch_decoder.h"
@@ -16,6 +18,8 @@ constexpr uint64_t kCommitSlotCount = 1024;
 constexpr int kMaximumSlotCollisions = 8;
 constexpr size_t kPageKeyCount = 2048;
 constexpr size_t kScanConcurrency = 12;
+/// A scan reads one revision for this long. etcd keeps a revision for at least a minute.
+constexpr Duration kFixedScanDuration = 2s;
 constexpr size_t kKeysPerRound = 128;
 /// A watch that is silent for this long is compared with a linearizable read.
 constexpr Duration kWatchSilenceTimeout = 500ms;
@@ -175,10 +179,17 @@ class EtcdStore final : public MapStore {
   }
 
   Task<Result<Revision>> load_snapshot(KeyVisitor visitor) override {
-    const Revision revision = EVAC_CO_TRY(co_await get_revision());
-    Semaphore permits(kScanConcurrency);
-    EVAC_CO_TRY(co_await scan_range(get_map_range(), revision, visitor, permits));
-    co_return revision;
+    Scan scan{visitor, EVAC_CO_TRY(co_await get_revision())};
+    std::vector<Task<Result<void>>> tasks;
+    tasks.push_back(scan_range(get_map_range(), scan));
+    tasks.push_back(advance_scan(scan));
+    EVAC_CO_TRY(co_await wait_for_first(std::move(tasks)));
+    // All deletions come first, so that the visitor never holds records that exclude each other.
+    for (const auto& [key, change] : scan.changes) visitor({key}, change.revision);
+    for (const auto& [key, change] : scan.changes) {
+      if (change.value) visitor({key, change.value}, change.revision);
+    }
+    co_return scan.revision;
   }
 
   Task<Error> watch_changes(Revision revision, ChangeVisitor visitor) override {
@@ -222,24 +233,48 @@ class EtcdStore final : public MapStore {
     std::optional<uint64_t> delivered_digest;
   };
 
-  Task<Result<void>> scan_range(KeyRange range, Revision revision, const KeyVisitor& visitor,
-                                Semaphore& permits) {
-    const std::vector<KeyRange> rest =
-        EVAC_CO_TRY(co_await scan_page(range, revision, visitor, permits));
+  struct Scan {
+    struct Change {
+      std::optional<std::string> value;
+      Revision revision = Revision::none;
+    };
+
+    const KeyVisitor& visitor;
+    /// The next page is read at this revision.
+    Revision revision;
+    /// The latest change of each key between the scan's first revision and `revision`.
+    std::map<std::string, Change> changes;
+    Semaphore permits{kScanConcurrency};
+  };
+
+  /// Keeps the revision of a long scan ahead of etcd's compaction. Returns only errors.
+  Task<Result<void>> advance_scan(Scan& scan) {
+    co_await sleep_for(kFixedScanDuration);
+    const Error error = co_await watch_changes(
+        scan.revision, [&](const std::vector<KeyValue>& changes, Revision revision) {
+          for (const auto& [key, value] : changes) scan.changes[key] = {value, revision};
+          scan.revision = revision;
+        });
+    co_return make_error(ErrorCode::retry, "cannot follow the map after revision={}: {}",
+                         scan.revision, error.message);
+  }
+
+  Task<Result<void>> scan_range(KeyRange range, Scan& scan) {
+    const std::vector<KeyRange> rest = EVAC_CO_TRY(co_await scan_page(range, scan));
     co_return co_await run_concurrently(rest.size(), kScanConcurrency, [&](size_t index) {
       // The last ranges are the widest, so they start first.
-      return scan_range(rest[rest.size() - 1 - index], revision, visitor, permits);
+      return scan_range(rest[rest.size() - 1 - index], scan);
     });
   }
 
-  Task<Result<std::vector<KeyRange>>> scan_page(const KeyRange& range, Revision revision,
-                                                const KeyVisitor& visitor, Semaphore& permits) {
-    const Semaphore::Permit permit = co_await permits.acquire();
+  Task<Result<std::vector<KeyRange>>> scan_page(const KeyRange& range, Scan& scan) {
+    const Semaphore::Permit permit = co_await scan.permits.acquire();
+    const Revision revision = scan.revision;
     const std::string body =
         fmt::format(R"({{"key":"{}","range_end":"{}","limit":"{}","revision":"{}"}})",
                     encode_base64(range.start), encode_base64(range.end), kPageKeyCount, revision);
     const Result<Json> page = co_await client_.call(RequestKind::scan, {"/v3/kv/range", body});
-    if (page) co_return co_await visit_page(*page, range, visitor);
+    if (page) co_return co_await visit_page(*page, range, scan.visitor);
     const auto& [code, message] = page.error();
     co_return make_error(code == ErrorCode::not_found ? ErrorCode::retry : code,
                          "cannot load the map at revision={}: {}", revision, message);

@@ -72,7 +72,9 @@ Task<void> SimulatedCluster::run_controller_process(Network& network, size_t ind
                       .extent_blocks = layout_.extent_blocks,
                       .initial_settings = layout_.settings,
                       .state_directory = &get_state_directory(get_controller_host(index)),
-                      .volume_id_source = layout_.volume_id_source}));
+                      .volume_id_source = layout_.volume_id_source,
+                      // As with large disks, a starting shard loads them one at a time.
+                      .snapshot_page_size = 1}));
 }
 
 Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) {

@@ -99,7 +99,7 @@ Result<void> CopyMonitor::check_space() const {
     if (store == nullptr || record.is_lost()) continue;
     uint64_t expected_bytes = 0;
     for (const ExtentId extent : store->list_extents()) {
-      const ExtentEntry* entry = map_.find_entry(extent);
+      const FoundEntry entry = map_.find_entry(extent);
       if (entry == nullptr || !entry->has_member(id)) {
         return make_error(ErrorCode::no_space, "{} holds extent={} outside the map", id, extent);
       }
@@ -232,7 +232,7 @@ void CopyMonitor::update_exempt_versions(DiskContents& disk) {
 
 size_t CopyMonitor::count_copies(BlockAddress address, Version version, bool counts_exempt) {
   if (version == Version{}) return kReplicaCount;
-  const ExtentEntry* entry = map_.find_entry(address.extent);
+  const FoundEntry entry = map_.find_entry(address.extent);
   if (entry == nullptr) return 0;
   size_t copy_count = 0;
   for (const DiskId id : entry->get_members()) {

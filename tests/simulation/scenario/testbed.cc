@@ -17,7 +17,7 @@ void log_change(const MapState& before, const KeyValue& change, Revision revisio
     ExtentId extent = *parse_page_key(change.key);
     const ExtentPage page = *decode_record<ExtentPage>(*change.value);
     for (const ExtentEntry& entry : page) {
-      if (const ExtentEntry* old = before.find_entry(extent); old == nullptr || *old != entry) {
+      if (const FoundEntry old = before.find_entry(extent); old == nullptr || *old != entry) {
         log_message(LogLevel::debug, "revision={} extent={} {}", revision, extent,
                     format_entry(entry));
       }
@@ -83,7 +83,7 @@ void Testbed::observe_commit(const std::vector<KeyValue>& changes, Revision revi
 
   DiskList removed_disks;
   for (const auto& [extent, previous] : moving) {
-    const ExtentEntry* entry = map.find_entry(extent);
+    const FoundEntry entry = map.find_entry(extent);
     for (const DiskId disk : previous) {
       if (entry != nullptr && !entry->has_member(disk)) removed_disks.push_back(disk);
     }

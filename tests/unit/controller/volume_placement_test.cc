@@ -19,7 +19,8 @@ class VolumePlacementTest : public FleetFixture {
 
   /// Places each extent in a transaction of its own, or all in one.
   std::vector<ReplicaSet> place_extents(uint32_t count, bool commits_each_extent) {
-    VolumePlacement placement(fleet, get_map(), volume, 0);
+    VolumePlacement placement(fleet, std::make_shared<WritableCapacity>(fleet), get_map(), volume,
+                              0);
     std::vector<ReplicaSet> sets;
     for (uint32_t index = 0; index < count; ++index) {
       if (index == 0 || commits_each_extent) placement.start_transaction(get_map());
@@ -89,7 +90,8 @@ TEST_F(VolumePlacementTest, StripeGroupTakesDisksOfSmallClusterByCapacity) {
 TEST_F(VolumePlacementTest, ReservedExtentsFitBelowLimitOfClients) {
   add_disks(4);
   set_used_bytes(1, 85 * kMiB);
-  VolumePlacement placement(fleet, get_map(), volume, kGiB);
+  VolumePlacement placement(fleet, std::make_shared<WritableCapacity>(fleet), get_map(), volume,
+                            kGiB);
   placement.start_transaction(get_map());
   std::map<DiskId, int> counts;
   Result<ReplicaSet> disks;

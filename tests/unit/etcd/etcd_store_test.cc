@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <thread>
 
 #include "etcd/client/threaded_map_store.h"
 #include "etcd_cluster.h"
@@ -145,6 +146,49 @@ TEST_F(ThreadedEtcdStoreTest, SnapshotVisitsEveryKeyOnce) {
   }
   commit_all(expected);
   EXPECT_TRUE(load_values() == expected);
+}
+
+TEST_F(EtcdStoreTest, LongSnapshotIncludesLaterChangesAndSurvivesCompaction) {
+  constexpr int kKeyCount = 60000;
+  const auto make_key = [](int index) { return fmt::format("extents/{:08x}", index); };
+  std::map<std::string, std::string> expected;
+  for (int index = 0; index < kKeyCount; ++index) expected[make_key(index)] = "old";
+  commit_all(expected);
+
+  std::map<std::string, std::string> loaded;
+  Signal started;
+  bool is_compacted = false;
+  const auto visit_key = [&](const KeyValue& key, Revision /*revision*/) {
+    // This blocks the thread, as a slow controller does.
+    if (!is_compacted) std::this_thread::sleep_for(loaded.empty() ? 2100ms : 100us);
+    started.notify_all();
+    loaded.erase(key.key);
+    if (key.value) loaded[key.key] = *key.value;
+  };
+  const auto change_and_compact = [&]() -> Task<void> {
+    co_await started.wait();
+    const Result<Revision> revision = co_await store->commit(
+        {.changes = {{make_key(0)}, {make_key(1), "new"}, {make_key(kKeyCount - 1), "new"}}});
+    EXPECT_TRUE(revision);
+    // The watch has delivered `revision` after these commits.
+    for (const char* value : {"1", "2", "3", "4"}) {
+      EXPECT_TRUE(co_await store->commit({.changes = {{"added", value}}}));
+    }
+    HttpClient member(tcp, get_options(0).members[0].client_address);
+    const std::string body = fmt::format(R"({{"revision":"{}"}})", revision.value());
+    EXPECT_TRUE(co_await call_gateway(member, {"/v3/kv/compaction", body}));
+    is_compacted = true;
+  };
+  TaskScope scope;
+  scope.spawn(change_and_compact());
+  const Result<Revision> revision = loop.run(store->load_snapshot(visit_key));
+  ASSERT_TRUE(revision) << revision.error().message;
+  ASSERT_TRUE(is_compacted);
+  expected.erase(make_key(0));
+  expected[make_key(1)] = expected[make_key(kKeyCount - 1)] = "new";
+  expected["added"] = "4";
+  EXPECT_TRUE(loaded == expected);
+  EXPECT_EQ(*revision, loop.run(store->get_revision()).value());
 }
 
 TEST_F(ThreadedEtcdStoreTest, WatchDeliversWholeRevisionsOfLargeBacklog) {

@@ -26,8 +26,8 @@ class MapStateTest : public testing::Test {
 TEST_F(MapStateTest, IndexesBothDisksDuringMoveAndOnlyTargetAfterCutover) {
   const ExtentEntry moving = entry.start_transition({DiskId{2}, DiskId{3}, DiskId{4}});
   apply_page({moving}, Revision{6});
-  EXPECT_TRUE(state.get_disk_extents(DiskId{1}).contains(kExtent));
-  EXPECT_TRUE(state.get_disk_extents(DiskId{4}).contains(kExtent));
+  EXPECT_EQ(std::ranges::count(state.get_disk_extents(DiskId{1}), kExtent), 1);
+  EXPECT_EQ(std::ranges::count(state.get_disk_extents(DiskId{4}), kExtent), 1);
   EXPECT_EQ(state.get_moving_extents().size(), 1U);
 
   apply_page({moving.cut_over()}, Revision{7});
@@ -37,6 +37,29 @@ TEST_F(MapStateTest, IndexesBothDisksDuringMoveAndOnlyTargetAfterCutover) {
   EXPECT_TRUE(state.collect_changed_extents(DiskId{1}, Revision{6}, changed));
   EXPECT_TRUE(changed.contains(kExtent));
   EXPECT_FALSE(state.has_changed_extents(DiskId{1}, Revision{7}));
+}
+
+TEST_F(MapStateTest, IndexesExtentsOfAPageThatReusesTheNumbersOfADeletedOne) {
+  constexpr ExtentId kLater{VolumeId{9}, 3 * kEntriesPerPage};
+  ASSERT_TRUE(state.apply({make_page_key(kExtent)}, Revision{6}));
+  ASSERT_TRUE(state.apply(encode_record(make_page_key(kLater), ExtentPage(2, entry)), Revision{7}));
+  const DiskExtents extents = state.get_disk_extents(DiskId{2});
+  EXPECT_EQ(std::set(extents.begin(), extents.end()),
+            (std::set{kLater, ExtentId{kLater.volume, kLater.index + 1}}));
+  EXPECT_EQ(state.find_entry(kExtent), nullptr);
+  EXPECT_EQ(state.find_entry({kLater.volume, 0}), nullptr);
+  EXPECT_EQ(state.list_keys(), std::vector{make_page_key(kLater)});
+  ExtentSet changed;
+  EXPECT_TRUE(state.collect_changed_extents(DiskId{2}, Revision{5}, changed));
+  EXPECT_TRUE(changed.contains(kExtent));
+}
+
+TEST_F(MapStateTest, RefusesAPageWithTooManyEntriesOrAnImpossibleIndex) {
+  const ExtentPage long_page(kEntriesPerPage + 1, entry);
+  EXPECT_FALSE(state.apply(encode_record(make_page_key(kExtent), long_page), Revision{6}));
+  EXPECT_FALSE(state.apply(
+      encode_record(make_page_key({kExtent.volume, UINT32_MAX}), ExtentPage{entry}), Revision{6}));
+  EXPECT_EQ(state.get_extent_count(), 1U);
 }
 
 TEST_F(MapStateTest, KeepsFormerTargetAsMemberUntilCutover) {
