@@ -1,0 +1,48 @@
+# Group commits of volume records
+
+## Problem
+
+Each creation took three transactions, and held a lock of its controller during the first. Three controllers then conflicted on
+`volume_counter`. Each writable open took two linearizable reads, a third before its commit, and a commit; its first write took
+another read and commit. A controller admitted 16 of these at a time. Release 0.3 created 46 to 62 volumes a second on 600 servers,
+and 4,472 of 10,000 attaching clients timed out.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Admit more requests at once | etcd's cost is per transaction, and creations would still conflict. |
+| Send all changes to the leader | Opens would wait for an election. |
+| A committer with requests of its own type, as `EntryCommitter` | Each session event would need a second form. |
+| **Merge the transactions that the existing builders return** | Chosen. An update joins a group unless it reads or writes a key that the group changes, so no rule of the sessions changes. |
+
+Creations all change the counter, so their builder continues from the group's value, and two requests for one name never share a
+group. Creations have a committer of their own, because a conflict on the counter would repeat the whole group. A round that takes
+over 100 ms does not delay the next one; otherwise one failed member of etcd would have stalled every open for its timeout.
+
+Four scans of the fleet were in each creation: of all volumes for the creation id, and three of all disks, for the default stripe
+width, the record's holders and the writable capacity. Three are gone, and the creations of one revision share the last.
+
+An open used to wait for up to 65,536 entries. It loads 256 now, of which an open without controllers needs the first. **The cost:**
+while all controllers are down, a request to a part of a large volume that the client has not used yet waits. A paced load in the
+background would restore that, and was not built.
+
+## Results
+
+`bench/map/run.py --server-count 120 --creation-count 2000 --attached-client-count 2000`, with 3.7 million extents. One run each, built
+with `-Oz`, on a machine under a load of 110 to 135, where a process got about a quarter of a core. Wall times are therefore
+upper bounds, and the errors are timeouts of 10 s.
+
+| Figure | Before | After |
+|---|---|---|
+| 2,000 creations: commits; controllers' CPU seconds; creations a second | 13,260; 56; 28 | 1,250; 10; 306 |
+| 2,000 clients attach: commits; CPU seconds; errors | 2,779; 26; 767 | 316; 24; 165 |
+
+The attachments hardly became cheaper, against my expectation. The profile has no etcd in it any more, but lookups, session reports
+and the heartbeats' answers.
+
+## Not built: records only for a volume's members
+
+Every change of a volume goes to every shard, from each controller. Sending it only to the volume's members gains little at present:
+a volume of 5 TB has 14,000 copies of 1 GiB, and so lies on 95% of 4,800 shards. With extents of 16 GiB it would lie on 17%. It also
+needs a new argument for offered entries, because a shard that was no member checks the writer against the record that it has.
