@@ -65,6 +65,8 @@ struct HealthSample {
   /// From Seagate's FARM log, which can count what the attributes do not show.
   std::optional<uint64_t> farm_reallocated_sectors;
   std::optional<uint64_t> farm_unrecoverable_errors;
+  /// The share of its rated writes that a solid-state drive has had. It can exceed 100.
+  std::optional<uint64_t> used_endurance_percent;
 
   bool operator==(const HealthSample&) const = default;
 };

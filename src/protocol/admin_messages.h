@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "map/volume_reference.h"
+#include "protocol/log_report.h"
 #include "protocol/method.h"
 #include "protocol/ownership_messages.h"
 #include "protocol/store_statistics.h"
@@ -56,6 +57,18 @@ struct DeleteVolumeRequest {
 
 enum class DiskState : uint8_t { active = 0, draining = 1, drained = 2, offline = 3, failed = 4 };
 
+/// Why a flash device does or does not take writes.
+enum class FlashCondition : uint8_t {
+  active = 0,
+  /// Its ring is being read or formatted, or awaits the replay of the server's disks.
+  starting = 1,
+  /// It is slow, hangs, or has recently failed a request.
+  stalled = 2,
+  flagged = 3,
+  offline = 4,
+  failed = 5,
+};
+
 struct DiskSummary {
   static constexpr size_t kPositionalFieldCount = 9;
 
@@ -88,6 +101,10 @@ struct DiskSummary {
   bool is_needed_holder = false;
   /// The disk in service that has the drive, or the location, of this failed or removed one.
   DiskId successor = DiskId::none;
+  LogReport log;
+  /// Of a flash device.
+  FlashCondition flash_condition = FlashCondition::active;
+  std::optional<uint64_t> used_endurance_percent;
 };
 
 struct ListDisksRequest {

@@ -29,6 +29,8 @@ struct DiscoveredDevice {
   DriveLabel label;
   /// Why the device must not be formatted; empty if it may be.
   std::string refusal;
+  /// The operator has named it as a flash device.
+  bool is_log_device = false;
 };
 
 /// Asks a storage shard to examine the devices of its machine. It writes to none.

@@ -8,6 +8,7 @@
 #include "map/record_copies.h"
 #include "protocol/block.h"
 #include "protocol/heartbeat_timing.h"
+#include "protocol/log_report.h"
 #include "protocol/method.h"
 #include "protocol/store_statistics.h"
 
@@ -126,6 +127,7 @@ struct DiskReport {
   uint32_t retained_block_count = 0;
   /// The first update of the map whose urgent records are not durable yet, if any.
   Revision uncommitted_revision = Revision::none;
+  LogReport log;
 };
 
 struct ExtentUpdate {

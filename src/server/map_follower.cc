@@ -11,6 +11,25 @@ namespace {
 constexpr Duration kHealthInterval = 500ms;
 constexpr Duration kRetryDelay = 50ms;
 
+bool is_log_host_eligible(const DiskInstruction& instruction) {
+  return !instruction.is_flagged && !instruction.is_slow && !instruction.is_revoked;
+}
+
+LogReport make_log_report(const HostedDisk& disk) {
+  const LogStatistics statistics = disk.store->get_log_statistics();
+  return {.is_ring_active = statistics.ring_state == RingState::active,
+          .is_ring_starting = statistics.ring_state == RingState::starting,
+          .is_ring_released = !is_log_host_eligible(disk.instruction) &&
+                              statistics.ring_state != RingState::starting &&
+                              statistics.ring_stream_count == 0,
+          .ring_bytes = statistics.ring_bytes,
+          .ring_used_bytes = statistics.ring_used_bytes,
+          .ring_written_bytes = statistics.ring_written_bytes,
+          .dirty_block_count = statistics.dirty_block_count,
+          .logged_write_count = statistics.logged_write_count,
+          .direct_write_count = statistics.direct_write_count};
+}
+
 DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
   DiskReport report{.disk = disk.id,
                     .has_failed = disk.store->has_failed() || disk.mirror.has_conflict(),
@@ -26,6 +45,7 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
     report.retained_block_count += copy->retained_indices.size();
   }
   report.fault_intervals = disk.monitor.get_fault_intervals();
+  report.log = make_log_report(disk);
   if (includes_health) report.health = disk.store->get_device().get_health_sample();
   if (!disk.is_loaded) {
     report.degraded_extent_count = UINT32_MAX;
@@ -68,6 +88,7 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   for (size_t index = 0; index < shard.disks.get_hosted_disks().size(); ++index) {
     HostedDisk& disk = *shard.disks.get_hosted_disks()[index];
     disk.instruction = update.disks[index];
+    disk.store->set_log_host_eligible(is_log_host_eligible(disk.instruction));
     // A failed disk is closed, so that it can be added again. The other disks need not reopen.
     disk.instruction.is_removed |=
         disk.instruction.is_revoked && (disk.monitor.is_stalled() || disk.store->has_failed());

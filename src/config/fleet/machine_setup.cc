@@ -169,7 +169,8 @@ Result<void> MachineSetup::install_files(const std::vector<DiscoveredDevice>& de
   }
   std::vector<DiskSpecification> disks;
   for (const DiscoveredDevice& device : devices) {
-    if (device.is_blank()) disks.push_back({.path = device.path});
+    if (device.is_blank())
+      disks.push_back({.path = device.path, .is_log_device = device.is_log_device});
   }
   if (disks.empty()) return {};
   EVAC_TRY(record_first_disks(get_data_directory(kStorageRole), disks));

@@ -9,6 +9,7 @@
 #include "controller/moves/placement.h"
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
+#include "controller/services/flash_status.h"
 #include "controller/services/record_wait.h"
 
 namespace evac {
@@ -68,6 +69,7 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       return cancel_drain(record) ? "undrained" : "";
     }
     case DiskAction::remove:
+      if (record.is_log_device) EVAC_TRY(check_flash_removal(fleet, fleet.get_disk(record.id)));
       if (const size_t count = state.get_disk_extents(record.id).size(); count > 0) {
         return make_error(ErrorCode::conflict,
                           "cannot remove {}: the map still records a copy of {} extents on it; "
@@ -169,14 +171,14 @@ Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisk
   std::vector<DiskId> removed_disks = request.removed_disks;
   if (request.includes_recent_removals) add_recent_removals(controller_.get_map(), removed_disks);
   ListDisksRequest::Response response{summarize_disks(controller_, removed_disks)};
-  if (!request.includes_log_devices) {
-    std::erase_if(response.disks, [](const auto& disk) { return disk.record.is_log_device; });
-  }
   const bool is_reliable = is_current && controller_.check_reconciled() &&
                            controller_.recovery.check_confirmed() &&
                            controller_.recovery.get_census().unknown_extent_count == 0;
   for (DiskSummary& disk : response.disks) disk.is_map_outdated = !is_reliable;
   mark_reused_drives(response.disks);
+  if (!request.includes_log_devices) {
+    std::erase_if(response.disks, [](const auto& disk) { return disk.record.is_log_device; });
+  }
   co_return response;
 }
 

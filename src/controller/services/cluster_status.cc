@@ -8,6 +8,7 @@
 #include "controller/moves/extent_condition.h"
 #include "controller/moves/placement.h"
 #include "controller/services/awaited_disks.h"
+#include "controller/services/flash_status.h"
 #include "controller/services/health_checks.h"
 #include "controller/services/placement_status.h"
 
@@ -23,7 +24,9 @@ DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t exten
   if (disk.record.is_lost()) return DiskState::failed;
   if (!fleet.is_available(disk)) return DiskState::offline;
   if (!disk.record.is_flagged()) return DiskState::active;
-  const bool is_empty = extent_count == 0 && disk.report.usage.used_bytes == 0;
+  const bool is_empty = disk.record.is_log_device
+                            ? disk.report.log.is_ring_released
+                            : extent_count == 0 && disk.report.usage.used_bytes == 0;
   return is_empty ? DiskState::drained : DiskState::draining;
 }
 
@@ -177,7 +180,13 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
          .service_time = disk.report.statistics.service_time,
          .last_scrub_time = disk.report.last_scrub_time,
          .held_bytes = state == DiskState::failed ? 0 : disk.report.usage.held_bytes,
-         .is_needed_holder = holders.contains(disk.record.id)});
+         .is_needed_holder = holders.contains(disk.record.id),
+         .log = disk.report.log});
+    if (disk.record.is_log_device) {
+      summaries.back().flash_condition = get_flash_condition(controller.fleet, disk);
+      if (disk.report.health)
+        summaries.back().used_endurance_percent = disk.report.health->used_endurance_percent;
+    }
     summaries.back().record.is_unreconciled =
         may_hold_unrecorded_copies(controller.fleet, controller.get_map(), disk.record.id);
   }

@@ -7,6 +7,7 @@
 #include "controller/fleet/process_monitor.h"
 #include "controller/moves/extent_condition.h"
 #include "controller/recovery/recovery_checks.h"
+#include "controller/services/flash_status.h"
 #include "controller/services/loss_service.h"
 #include "controller/services/maintenance_service.h"
 #include "controller/services/placement_status.h"
@@ -38,7 +39,7 @@ void check_absent_disks(const Fleet& fleet, const ClusterStatus& status, Checks&
   std::set<std::string> offline_servers;
   std::vector<std::string> failed_disks;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (disk.record.presence == DiskPresence::removed) continue;
+    if (disk.record.presence == DiskPresence::removed || disk.record.is_log_device) continue;
     if (disk.record.is_lost() || disk.report.has_failed) {
       failed_disks.push_back(fmt::format("{} on {}", disk.record.id, disk.record.server));
     } else if (!disk.record.is_online() || is_silent(disk)) {
@@ -69,7 +70,7 @@ void check_stalled_disks(const ControllerState& controller, Checks& checks) {
   std::vector<std::string> disks;
   bool are_empty = true;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (!fleet.is_stalled(disk)) continue;
+    if (!fleet.is_stalled(disk) || disk.record.is_log_device) continue;
     disks.push_back(fmt::format("{}", disk.record.id));
     are_empty &= controller.get_map().get_disk_extents(disk.record.id).empty();
   }
@@ -86,9 +87,10 @@ void check_salvaged_disks(const ControllerState& controller, Checks& checks) {
     if (record.is_lost() || !controller.fleet.get_disk(id).report.is_salvaged) continue;
     checks.push_back(
         {"salvaged_disk", CheckSeverity::degraded,
-         fmt::format("{} lost its journal, was rolled back or came from another server, and has "
-                     "blocks that no other copy confirms",
-                     id),
+         fmt::format(
+             "{} lost its journal or write log, was rolled back or came from another server, "
+             "and has blocks that no other copy confirms",
+             id),
          "Start the other disks of its extents. If they are gone, `evac disk accept-salvage` "
          "serves the blocks, some of which can be outdated."});
   }
@@ -124,7 +126,8 @@ void check_former_holders(const ControllerState& controller, Checks& checks) {
 
 void check_encryption(const MapState& map, Checks& checks) {
   const auto count = std::ranges::count_if(map.get_disks(), [](const auto& element) {
-    return element.second.presence != DiskPresence::removed && !element.second.is_encrypted();
+    return element.second.presence != DiskPresence::removed && !element.second.is_encrypted() &&
+           !element.second.is_log_device;
   });
   if (count == 0) return;
   checks.push_back({"plaintext_disks", CheckSeverity::info,
@@ -183,6 +186,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_absent_disks(controller.fleet, status, checks);
   check_placement(controller.fleet, controller.get_map(), status, checks);
   check_stalled_disks(controller, checks);
+  check_flash_devices(controller.fleet, checks);
   if (status.min_copies == 0) check_lost_extents(controller.get_map(), checks);
   check_salvaged_disks(controller, checks);
   check_former_copies(controller.fleet, checks);

@@ -21,6 +21,17 @@ std::string_view get_state_name(DiskState state) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
+std::string_view get_condition_name(FlashCondition condition) {
+  constexpr std::array kNames = {"active", "starting", "stalled", "flagged", "offline", "failed"};
+  const size_t index = std::to_underlying(condition);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+std::string_view get_flash_state_name(FlashCondition condition) {
+  if (condition == FlashCondition::failed) return "failed";
+  return condition == FlashCondition::active ? "active" : "offline";
+}
+
 std::string_view get_health_name(ClusterHealth health) {
   if (health == ClusterHealth::ok) return "ok";
   return health == ClusterHealth::degraded ? "degraded" : "critical";
@@ -79,7 +90,29 @@ Json convert_to_json(const DiskSummary& disk) {
           {"last_scrub_time",
            disk.last_scrub_time ? Json(format_utc_time(*disk.last_scrub_time)) : Json()},
           {"external_risk", record.external_risk ? Json(*record.external_risk) : Json()},
-          {"risk_reasons", disk.risk.reasons}};
+          {"risk_reasons", disk.risk.reasons},
+          {"logged_write_count", disk.log.logged_write_count},
+          {"direct_write_count", disk.log.direct_write_count},
+          {"dirty_block_count", disk.log.dirty_block_count}};
+}
+
+Json convert_flash_to_json(const DiskSummary& device) {
+  const DiskRecord& record = device.record;
+  return {{"id", fmt::format("{}", record.id)},
+          {"server", record.server},
+          {"state", get_flash_state_name(device.flash_condition)},
+          {"condition", get_condition_name(device.flash_condition)},
+          {"path", record.path},
+          {"model", record.model},
+          {"serial", record.serial.empty() ? Json() : Json(record.serial)},
+          {"slot", record.slot.empty() ? Json() : Json(record.slot)},
+          {"encrypted", record.is_encrypted()},
+          {"capacity_bytes", record.capacity_bytes},
+          {"wear_percent",
+           device.used_endurance_percent ? Json(*device.used_endurance_percent) : Json()},
+          {"log_bytes", device.log.ring_bytes},
+          {"log_used_bytes", device.log.ring_used_bytes},
+          {"log_written_bytes", device.log.ring_written_bytes}};
 }
 
 Json convert_to_json(std::span<const RackShortfall> shortfalls) {

@@ -16,6 +16,9 @@ std::string format_json(const Json& document, int indentation = -1);
 
 std::string format_utc_time(WallTime time);
 std::string_view get_state_name(DiskState state);
+std::string_view get_condition_name(FlashCondition condition);
+/// Returns "active", "offline" or "failed".
+std::string_view get_flash_state_name(FlashCondition condition);
 std::string_view get_health_name(ClusterHealth health);
 std::string_view get_severity_name(CheckSeverity severity);
 
@@ -23,6 +26,7 @@ std::string_view get_severity_name(CheckSeverity severity);
 std::string describe_pull_steps(const DiskSummary& disk);
 
 Json convert_to_json(const DiskSummary& disk);
+Json convert_flash_to_json(const DiskSummary& device);
 Json convert_to_json(std::span<const RackShortfall> shortfalls);
 Json convert_to_json(const CapacityStatus& capacity);
 Json convert_to_json(const ClusterStatus& status);

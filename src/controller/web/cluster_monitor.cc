@@ -46,12 +46,18 @@ Task<ClusterMonitor::Snapshot> ClusterMonitor::fetch_snapshot() {
   // Each of these waits briefly for etcd if that has failed.
   std::vector<Task<Result<void>>> calls;
   calls.push_back(fetch_part(GetStatusRequest{}, snapshot->status));
-  calls.push_back(fetch_part(
-      ListDisksRequest{.allows_outdated_map = true, .includes_recent_removals = true}, disks));
+  calls.push_back(fetch_part(ListDisksRequest{.allows_outdated_map = true,
+                                              .includes_recent_removals = true,
+                                              .includes_log_devices = true},
+                             disks));
   calls.push_back(fetch_part(ListEventsRequest{}, events));
   calls.push_back(fetch_part(ListVolumeStatisticsRequest{kMaximumVolumeCount}, snapshot->volumes));
   for (const Result<void>& result : co_await wait_for_all(std::move(calls))) EVAC_CO_TRY(result);
   for (DiskSummary& disk : disks.disks) {
+    if (disk.record.is_log_device) {
+      if (!disk.is_removed()) snapshot->flash_devices.push_back(std::move(disk));
+      continue;
+    }
     auto& list = disk.is_removed() ? snapshot->recently_removed_disks : snapshot->disks;
     list.push_back(std::move(disk));
   }

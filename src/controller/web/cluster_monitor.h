@@ -22,6 +22,7 @@ struct ClusterSnapshot {
   ClusterStatus status;
   /// Sorted by id.
   std::vector<DiskSummary> disks;
+  std::vector<DiskSummary> flash_devices;
   std::vector<DiskSummary> recently_removed_disks;
   /// Oldest first.
   std::vector<EventRecord> events;

@@ -208,6 +208,39 @@ void write_disks(MetricWriter& writer, std::span<const DiskSummary> disks) {
                [](auto& disk) { return disk.faults.write_errors; });
   write_values("disk_checksum_errors_total", "Checksum mismatches since the server started.",
                [](auto& disk) { return disk.faults.checksum_errors; });
+  write_values("disk_logged_writes_total", "Logged client writes since the server started.",
+               [](auto& disk) { return disk.log.logged_write_count; });
+  write_values("disk_direct_writes_total", "Other client writes since the server started.",
+               [](auto& disk) { return disk.log.direct_write_count; });
+  write_values("disk_dirty_blocks", "Blocks that only the write log has.",
+               [](auto& disk) { return disk.log.dirty_block_count; });
+}
+
+void write_flash_devices(MetricWriter& writer, std::span<const DiskSummary> devices) {
+  writer.start_metric("flash_info", "Location and state of the flash device; always 1.");
+  for (const DiskSummary& device : devices) {
+    writer.add_sample(1, {{"flash", fmt::format("{}", device.record.id)},
+                          {"server", device.record.server},
+                          {"serial", device.record.serial},
+                          {"state", get_flash_state_name(device.flash_condition)},
+                          {"condition", get_condition_name(device.flash_condition)}});
+  }
+  const auto write_values = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.start_metric(name, help);
+    for (const DiskSummary& device : devices) {
+      if (const std::optional<uint64_t> value = get_value(device)) {
+        writer.add_sample(*value, {{"flash", fmt::format("{}", device.record.id)}});
+      }
+    }
+  };
+  write_values("flash_wear_percent", "Used share of the rated writes; absent if unknown.",
+               [](auto& device) { return device.used_endurance_percent; });
+  write_values("flash_log_bytes", "Size of the ring.",
+               [](auto& device) { return device.log.ring_bytes; });
+  write_values("flash_log_used_bytes", "Part of the ring that the disks still need.",
+               [](auto& device) { return device.log.ring_used_bytes; });
+  write_values("flash_written_bytes_total", "Writes to the ring since the server started.",
+               [](auto& device) { return device.log.ring_written_bytes; });
 }
 
 }  // namespace
@@ -232,6 +265,7 @@ std::string format_metrics(const WebOptions& options, const ClusterSnapshot* sna
     write_volumes(writer, snapshot->volumes);
     write_fleet(writer, *snapshot);
     write_disks(writer, snapshot->disks);
+    write_flash_devices(writer, snapshot->flash_devices);
   }
   return writer.take_text();
 }

@@ -135,6 +135,22 @@ void read_nvme_fields(const Json& root, HealthSample& sample) {
   set_alarm(sample, kMemoryBackupFailed, (*warning & 0x10U) != 0);
 }
 
+std::optional<uint64_t> find_used_endurance(const Json& root) {
+  if (auto percent = find_count(root, {"nvme_smart_health_information_log", "percentage_used"}))
+    return percent;
+  if (auto percent = find_count(root, {"scsi_percentage_used_endurance_indicator"})) return percent;
+  // The normalized value of each of these attributes falls from 100.
+  constexpr std::array kNames = {"Media_Wearout_Indicator", "Percent_Lifetime_Remain",
+                                 "SSD_Life_Left", "Wear_Leveling_Count"};
+  for (const Json& attribute : find_ata_attributes(root)) {
+    if (std::ranges::count(kNames, find_text(attribute, {"name"})) == 0) continue;
+    // A drive that keeps only the raw value has 0 here.
+    const uint64_t value = find_count(attribute, {"value"}).value_or(0);
+    if (value > 0 && value <= 100) return 100 - value;
+  }
+  return std::nullopt;
+}
+
 /// Each log starts with its latest test. An aborted test has neither passed nor failed.
 std::optional<uint64_t> count_failed_self_tests(const Json& root) {
   for (const char* name : {"extended", "standard"}) {
@@ -234,6 +250,7 @@ SmartctlReport read_report(const Json& root) {
   read_nvme_fields(root, sample);
   read_farm_fields(root, sample);
   sample.failed_self_tests = count_failed_self_tests(root);
+  sample.used_endurance_percent = find_used_endurance(root);
   read_self_assessment(root, sample);
   return report;
 }

@@ -15,6 +15,7 @@ void register_trash_commands(Command volume_group);
 void register_loss_command(Command volume_group);
 void register_health_commands(Command root);
 void register_disk_commands(Command root);
+void register_flash_commands(Command root);
 void register_status_commands(Command root);
 void register_evacuation_commands(Command root);
 void register_settings_commands(Command root);
@@ -42,6 +43,7 @@ inline constexpr std::array kCommandRegistrars = {
     register_volume_commands,
     register_health_commands,
     register_disk_commands,
+    register_flash_commands,
     register_maintenance_commands,
     register_status_commands,
     register_evacuation_commands,

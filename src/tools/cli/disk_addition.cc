@@ -21,6 +21,8 @@ Result<void> apply_local_defaults(const std::filesystem::path& directory, AddOpt
   const ClusterLayout layout = EVAC_TRY(ClusterLayout::load(directory));
   const LocalProcess server = EVAC_TRY(layout.find_process(options.server, "storage"));
   AddDiskRequest& request = options.request;
+  if (request.size_bytes == 0 && request.is_log_device)
+    request.size_bytes = layout.get_options().flash_size;
   if (request.size_bytes == 0) request.size_bytes = layout.get_options().disk_size;
   if (request.path.empty()) {
     request.path = server.get_data_directory() /
@@ -110,13 +112,29 @@ Result<void> add_disk(Invocation& invocation, ClusterSession& session, AddOption
   if (ClusterLayout::exists(invocation.cluster_path)) {
     EVAC_TRY(apply_local_defaults(invocation.cluster_path, options));
   } else if (!options.request.path.starts_with('/')) {
-    return invocation.make_usage_error(
-        fmt::format("--path must be an absolute path on server {}, not '{}'; or pass --discover",
-                    options.server, options.request.path));
+    return invocation.make_usage_error(fmt::format(
+        "--path must be an absolute path on server {}, not '{}'{}", options.server,
+        options.request.path, options.request.is_log_device ? "" : "; or pass --discover"));
   }
   const std::string id = EVAC_TRY(add_path(invocation, session, options, options.request));
   print_result(invocation, {{"id", id}}, id);
   return {};
+}
+
+Command& add_server_options(Command& command, AddOptions& options) {
+  return command
+      .add_option({"--server", "NAME", "Name of the storage server", Presence::required},
+                  options.server, parse_text)
+      .add_option({"--address", "HOST:PORT", "Address of a server that has no disk in the map"},
+                  options.address, parse_address_text);
+}
+
+void add_path_options(Command& command, AddDiskRequest& request) {
+  command
+      .add_option({"--path", "PATH", "File or block device; optional on a local cluster"},
+                  request.path, parse_text)
+      .add_option({"--size", "SIZE", "Size of the file to create if PATH does not exist"},
+                  request.size_bytes, parse_disk_size);
 }
 
 }  // namespace
@@ -133,6 +151,7 @@ Json convert_to_json(const std::vector<DiscoveredDevice>& devices) {
                         {"serial", to_nullable(device.label.serial)},
                         {"slot", to_nullable(device.label.slot)},
                         {"is_blank", device.is_blank()},
+                        {"is_flash", device.is_log_device},
                         {"refusal", to_nullable(device.refusal)}});
   }
   return document;
@@ -141,10 +160,11 @@ Json convert_to_json(const std::vector<DiscoveredDevice>& devices) {
 std::string format_devices(const std::vector<DiscoveredDevice>& devices) {
   std::vector<TableRow> rows = {{"PATH", "SIZE", "MODEL", "SERIAL", "SLOT", "ACTION"}};
   for (const DiscoveredDevice& device : devices) {
+    const char* action = device.is_log_device ? "format as flash" : "format";
     rows.push_back({device.path, format_size(device.size_bytes), describe_property(device.model),
                     describe_property(device.label.serial),
                     device.label.slot.empty() ? "-" : device.label.slot,
-                    device.is_blank() ? "format" : "leave: " + device.refusal});
+                    device.is_blank() ? action : "leave: " + device.refusal});
   }
   return format_table(rows);
 }
@@ -153,27 +173,33 @@ void register_addition_commands(Command disk_group) {
   const auto options = std::make_shared<AddOptions>();
   const auto add_command = [&](const std::string& name, const std::string& description,
                                const std::vector<std::string>& examples, auto function) {
-    return disk_group
-        .add_command(name, description, examples, make_cluster_action(function, options))
-        .add_option({"--server", "NAME", "Name of the storage server", Presence::required},
-                    options->server, parse_text)
-        .add_option({"--address", "HOST:PORT", "Address of a server that has no disk in the map"},
-                    options->address, parse_address_text)
+    Command command =
+        disk_group.add_command(name, description, examples, make_cluster_action(function, options));
+    return add_server_options(command, *options)
         .add_list({"--device", "PATH", "Discover only among these block devices or files"},
                   options->discovery.paths);
   };
   add_command("discover", "Show which drives of a server `disk add --discover` would format",
               {"evac disk discover --server server-17"}, preview_devices);
-  add_command("add", "Add an empty disk to a running server and print its id",
-              {"evac disk add --server storage-0", "evac disk add --server server-17 --discover",
-               "evac disk add --server server-17 --path /dev/disk/by-id/ata-ST4000_Z301"},
-              add_disk)
-      .add_flag("--discover", "Add every blank drive of the server",
-                options->adds_discovered_devices)
-      .add_option({"--path", "PATH", "File or block device; optional on a local cluster"},
-                  options->request.path, parse_text)
-      .add_option({"--size", "SIZE", "Size of the file to create if PATH does not exist"},
-                  options->request.size_bytes, parse_disk_size);
+  Command addition = add_command(
+      "add", "Add an empty disk to a running server and print its id",
+      {"evac disk add --server storage-0", "evac disk add --server server-17 --discover",
+       "evac disk add --server server-17 --path /dev/disk/by-id/ata-ST4000_Z301"},
+      add_disk);
+  addition.add_flag("--discover", "Add every blank drive of the server",
+                    options->adds_discovered_devices);
+  add_path_options(addition, options->request);
+}
+
+void register_flash_addition_command(Command flash_group) {
+  const auto options = std::make_shared<AddOptions>();
+  options->request.is_log_device = true;
+  Command command = flash_group.add_command(
+      "add", "Add a blank flash device to a running server and print its id",
+      {"evac flash add --server storage-0",
+       "evac flash add --server server-17 --path /dev/disk/by-id/nvme-PM9A3_S64"},
+      make_cluster_action(add_disk, options));
+  add_path_options(add_server_options(command, *options), options->request);
 }
 
 }  // namespace evac

@@ -233,7 +233,10 @@ Result<void> import_risk_scores(Invocation& invocation, ClusterSession& session,
 Action make_selection_action(auto function, const std::shared_ptr<DiskOptions>& options) {
   const auto select_and_call = [=](Invocation& invocation,
                                    ClusterSession& session) -> Result<void> {
-    if (options->ids.empty()) options->ids = EVAC_TRY(select_disk_ids(session, options->filter));
+    // A destroyed server has lost its flash device too, but a draining one still needs it.
+    const bool includes_log_devices = function == fail_disks;
+    if (options->ids.empty())
+      options->ids = EVAC_TRY(select_disk_ids(session, options->filter, includes_log_devices));
     return function(invocation, session, *options);
   };
   return [=](Invocation& invocation) -> Result<void> {

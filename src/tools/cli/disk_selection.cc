@@ -34,10 +34,11 @@ Command& add_filter_options(Command& command, DiskFilter& filter) {
                   parse_text);
 }
 
-Result<std::vector<std::string>> select_disk_ids(ClusterSession& session,
-                                                 const DiskFilter& filter) {
+Result<std::vector<std::string>> select_disk_ids(ClusterSession& session, const DiskFilter& filter,
+                                                 bool includes_log_devices) {
   std::vector<std::string> selected;
-  for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
+  const ListDisksRequest request{.includes_log_devices = includes_log_devices};
+  for (const DiskSummary& disk : EVAC_TRY(session.call_controller(request)).disks) {
     if (disk.state != DiskState::failed && filter.matches(disk.record)) {
       selected.push_back(fmt::format("{}", disk.record.id));
     }

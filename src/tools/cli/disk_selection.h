@@ -19,7 +19,8 @@ struct DiskFilter {
 Command& add_filter_options(Command& command, DiskFilter& filter);
 
 /// Returns the ids of the disks that `filter` selects and that have not failed; at least one.
-Result<std::vector<std::string>> select_disk_ids(ClusterSession& session, const DiskFilter& filter);
+Result<std::vector<std::string>> select_disk_ids(ClusterSession& session, const DiskFilter& filter,
+                                                 bool includes_log_devices);
 
 /// Returns "unknown" for an empty model, firmware or serial number.
 std::string describe_property(const std::string& value);

@@ -23,6 +23,7 @@
 #include "protocol/process_reporter.h"
 #include "protocol/revocation_follower.h"
 #include "server/disks/device_inspector.h"
+#include "tools/cli/clean_stop.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 
@@ -90,6 +91,7 @@ Error run_role(const TransportSecurity& security, const std::string& name, Stora
   WriteLog write_log(
       {.get_ring_timeout = std::bind_front(&DiskSurvey::get_ring_timeout, &context.survey)});
   context.write_log = &write_log;
+  enable_clean_stop(write_log);
   RpcServerGroup server_group(config.first_shard.shard_count);
   context.server_group = &server_group;
   std::vector<std::jthread> threads;
@@ -189,7 +191,7 @@ Result<std::vector<EtcdMemberAddresses>> load_etcd_members(const std::string& pa
   return make_error(ErrorCode::invalid_argument, "path={} does not have the role etcd", path);
 }
 
-/// Every role is crash-only, so SIGTERM and SIGINT keep their default action.
+/// Every role tolerates SIGKILL, and only a storage server defers SIGTERM and SIGINT.
 Result<void> run_process(Invocation& invocation, const RunOptions& options) {
   RoleConfig config = EVAC_TRY(load_role_config(options.path));
   if (options.is_check_only) return check_config(invocation, config);

@@ -23,6 +23,7 @@ constexpr Duration kStartupTime = 700ms;
 struct SetupOptions {
   std::string bundle_path;
   std::vector<std::string> devices;
+  std::string flash_path;
   std::string root = "/";
   bool is_confirmed = false;
   bool restarts_units = false;
@@ -70,6 +71,26 @@ Result<std::vector<std::string>> start_units(const Bundle& bundle,
   return outdated_roles;
 }
 
+/// Appends the device of --flash to `devices`, and removes its other names from them.
+Result<void> add_flash_device(const SetupOptions& options, std::vector<DiscoveredDevice>& devices) {
+  DiscoveredDevice flash =
+      EVAC_TRY(discover_devices({fs::absolute(options.flash_path).lexically_normal()})).front();
+  if (!flash.is_blank()) {
+    return make_error(ErrorCode::conflict, "--flash {} is not blank: {}", options.flash_path,
+                      flash.refusal);
+  }
+  std::erase_if(devices, [&](const DiscoveredDevice& device) {
+    std::error_code ignored_error;
+    // Named devices with one serial number can be partitions of one drive.
+    return device.path == flash.path || fs::equivalent(device.path, flash.path, ignored_error) ||
+           (options.devices.empty() && device.is_blank() && !flash.label.serial.empty() &&
+            device.label.serial == flash.label.serial);
+  });
+  flash.is_log_device = true;
+  devices.push_back(std::move(flash));
+  return {};
+}
+
 Result<std::vector<DiscoveredDevice>> select_devices(const MachineSetup& setup,
                                                      const SetupOptions& options) {
   if (!EVAC_TRY(setup.needs_disks())) {
@@ -77,12 +98,18 @@ Result<std::vector<DiscoveredDevice>> select_devices(const MachineSetup& setup,
       print_diagnostic(
           "Warning: --device is ignored; `evac disk add` adds disks to a server that is set up\n");
     }
+    if (!options.flash_path.empty()) {
+      print_diagnostic(
+          "Warning: --flash is ignored; `evac flash add` adds one to a server that is set up\n");
+    }
     return {};
   }
   std::vector<std::string> paths = options.devices;
   for (std::string& path : paths) path = fs::absolute(path).lexically_normal();
   std::vector<DiscoveredDevice> devices = EVAC_TRY(discover_devices(paths));
-  if (std::ranges::none_of(devices, &DiscoveredDevice::is_blank)) {
+  if (!options.flash_path.empty()) EVAC_TRY(add_flash_device(options, devices));
+  if (std::ranges::none_of(
+          devices, [](const auto& device) { return device.is_blank() && !device.is_log_device; })) {
     print_diagnostic(
         "Warning: no drive is blank, so the server gets only the disks that the map records "
         "for it\n");
@@ -163,6 +190,8 @@ void register_setup_command(Command root) {
       .add_flag("--yes", "Make the changes instead of showing them", options->is_confirmed)
       .add_list({"--device", "PATH", "Use only these block devices or files, if they are blank"},
                 options->devices)
+      .add_option({"--flash", "PATH", "Use this blank device or file for the write log"},
+                  options->flash_path, parse_text)
       .add_flag("--restart", "Also restart the processes that are running", options->restarts_units)
       .add_option({"--root", "DIR", "Write etc/ and var/ below DIR, and start nothing"},
                   options->root, parse_text);

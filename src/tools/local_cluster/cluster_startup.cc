@@ -111,6 +111,17 @@ Result<void> wait_for_recovery(ClusterSession& session) {
   }
 }
 
+/// A ring that awaits a missing disk starts in the background.
+Result<void> wait_for_flash_devices(ClusterSession& session) {
+  const TimePoint deadline = get_now() + kRecoveryTimeout;
+  while (get_now() < deadline &&
+         std::ranges::count(EVAC_TRY(session.list_flash_devices()), FlashCondition::starting,
+                            &DiskSummary::flash_condition) > 0) {
+    session.wait_for(kPollInterval);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> check_ports(std::span<const LocalProcess> processes) {
@@ -163,6 +174,7 @@ Result<void> wait_until_serving(ClusterSession& session, const ClusterLayout& la
     }
   }
   EVAC_TRY(wait_for_recovery(session));
+  EVAC_TRY(wait_for_flash_devices(session));
   if (EVAC_TRY(session.list_disks()).empty()) session.wait_for(kForeignDiskReportTime);
   EVAC_TRY(check_map(session));
   return check_running(layout.get_processes());

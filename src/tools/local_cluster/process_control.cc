@@ -10,12 +10,14 @@
 #include <fstream>
 
 #include "base/file_descriptor.h"
+#include "tools/cli/clean_stop.h"
 
 namespace evac {
 namespace {
 
 constexpr std::chrono::milliseconds kKilledExitTimeout = 60s;
 constexpr std::chrono::milliseconds kPendingSignalTimeout = 5s;
+constexpr Duration kCleanExitTimeout = kCleanStopTimeout + 2s;
 constexpr size_t kLogTailLineCount = 12;
 constexpr std::streamoff kLogTailSize = 16 * kKiB;
 
@@ -31,6 +33,10 @@ std::optional<pid_t> find_lock_holder(const LocalProcess& process) {
 
 FileDescriptor open_process_descriptor(pid_t pid) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+}
+
+void send_signal(const FileDescriptor& process, int signal_number) {
+  ::syscall(SYS_pidfd_send_signal, process.get(), signal_number, nullptr, 0);
 }
 
 bool wait_for_exit(const FileDescriptor& process, std::chrono::milliseconds timeout) {
@@ -113,13 +119,18 @@ Result<size_t> kill_processes(std::span<const LocalProcess> processes) {
     const std::optional<pid_t> pid = find_lock_holder(process);
     if (!pid) continue;
     killed.emplace_back(&process, open_process_descriptor(*pid));
-    // Every role is crash-only. The process leads a group that also holds its children.
-    if (::kill(-*pid, SIGKILL) != 0 && errno != ESRCH) {
+    // The process leads a group that also holds its children.
+    if (::kill(-*pid, process.role == kStorageRole ? SIGTERM : SIGKILL) != 0 && errno != ESRCH) {
       const int error_number = errno;
       return make_system_error(ErrorCode::io_error, "cannot stop " + process.name, error_number);
     }
   }
+  for (const auto& [process, descriptor] : killed) send_signal(descriptor, SIGCONT);
+  const auto deadline = std::chrono::steady_clock::now() + kCleanExitTimeout;
   for (const auto& [process, descriptor] : killed) {
+    const auto remaining_time =
+        std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    if (!wait_for_exit(descriptor, std::max(remaining_time, 0ms))) send_signal(descriptor, SIGKILL);
     if (!wait_for_exit(descriptor, kKilledExitTimeout)) {
       return make_error(ErrorCode::timeout, "{} is still running {} s after SIGKILL", process->name,
                         to_seconds(kKilledExitTimeout));

@@ -20,6 +20,7 @@ std::optional<pid_t> find_process_id(const LocalProcess& process);
 Result<void> spawn_process(const LocalProcess& process);
 
 /// Kills the processes, also paused ones, and waits until they have exited. Returns their number.
+/// A storage server first gets the time for a clean stop.
 Result<size_t> kill_processes(std::span<const LocalProcess> processes);
 
 /// Returns the last lines of the log, for an error message.

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+namespace evac {
+
+/// A disk's part in the write log of its server; see docs/write-log.md. The totals start when the
+/// disk is opened.
+struct LogReport {
+  /// The disk's ring accepts frames.
+  bool is_ring_active = false;
+  /// The ring is being read or formatted, or awaits the replay of its disks.
+  bool is_ring_starting = false;
+  /// No open disk is bound to the ring, and none can bind to it.
+  bool is_ring_released = false;
+  uint64_t ring_bytes = 0;
+  uint64_t ring_used_bytes = 0;
+  uint64_t ring_written_bytes = 0;
+
+  /// These describe the client writes to the disk itself.
+  uint64_t dirty_block_count = 0;
+  uint64_t logged_write_count = 0;
+  uint64_t direct_write_count = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,57 @@
+#include "tools/cli/clean_stop.h"
+
+#include <semaphore.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/log.h"
+#include "base/signal_blocker.h"
+#include "disk/engine/log/write_log.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kBindingPollInterval = 5ms;
+
+sem_t stop_request;
+std::atomic<int> stop_signal_number;
+
+void request_clean_stop(int signal_number) {
+  stop_signal_number = signal_number;
+  ::sem_post(&stop_request);
+}
+
+void run_clean_stop(WriteLog& write_log) {
+  while (::sem_wait(&stop_request) != 0) {
+  }
+  write_log.request_stop();
+  const auto deadline = std::chrono::steady_clock::now() + kCleanStopTimeout;
+  while (write_log.has_bindings() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kBindingPollInterval);
+  }
+  if (write_log.has_bindings()) {
+    log_message(LogLevel::warning,
+                "stopping although a disk still needs the write log; keep the server's disks and "
+                "flash devices together: timeout={}s",
+                to_seconds(kCleanStopTimeout));
+  }
+  write_final_text("");
+  ::kill(::getpid(), stop_signal_number);
+}
+
+}  // namespace
+
+void enable_clean_stop(WriteLog& write_log) {
+  EVAC_CHECK(::sem_init(&stop_request, 0, 0) == 0);
+  {
+    const SignalBlocker blocker;
+    std::thread(run_clean_stop, std::ref(write_log)).detach();
+  }
+  struct sigaction action{};
+  action.sa_handler = request_clean_stop;
+  action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
+  for (const int signal_number : {SIGINT, SIGTERM}) ::sigaction(signal_number, &action, nullptr);
+}
+
+}  // namespace evac
