@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: "{{ $labels.disk }} of {{ $labels.server }} is {{ $labels.state }}. Replace it."
 
+      - alert: EvacstoreFlashNeedsAttention
+        expr: max by (job, code) (evac_health_check{code=~"flash_.*"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Check {{ $labels.code }} fails. `evac status` names the flash device."
+
       - alert: EvacstoreCertificatesExpiring
         expr: min by (job) (evac_certificate_remaining_seconds) < 60 * 86400
         labels: {severity: warning}

@@ -143,6 +143,20 @@ tests:
             exp_annotations:
               summary: "disk-1 of s is drained. Replace it."
 
+  - name: FlashNeedsAttention
+    interval: 1m
+    input_series:
+      - {series: 'evac_health_check{job="evacstore",code="flash_worn",severity="info"}', values: 1x9}
+      - {series: 'evac_health_check{job="evacstore",code="failed_disks",severity="info"}', values: 1x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: EvacstoreFlashNeedsAttention}
+      - eval_time: 6m
+        alertname: EvacstoreFlashNeedsAttention
+        exp_alerts:
+          - exp_labels: {job: evacstore, severity: warning, code: flash_worn}
+            exp_annotations:
+              summary: "Check flash_worn fails. `evac status` names the flash device."
+
   - name: NoLeader
     interval: 1m
     input_series:

@@ -127,6 +127,22 @@ def test_setup_previews_and_then_selects_only_blank_devices(tmp_path):
     assert configuration.read_text().endswith("threads = 2\n")
 
 
+def test_setup_records_the_flash_device_apart_from_the_disks(tmp_path):
+    prepare_fleet(tmp_path, INVENTORY)
+    disk, flash, used = (create_blank_file(tmp_path / name) for name in ("disk", "flash", "used"))
+    used.write_bytes(b"data" * (16 << 20))
+    result = set_up_machine(tmp_path, "server-1", "--device", disk, "--flash", used, "--yes",
+                            expected_status=1)
+    assert "is not blank" in result.stderr and not (tmp_path / "root").exists()
+    result = set_up_machine(tmp_path, "server-1", "--device", disk, flash, "--flash", flash,
+                            "--yes")
+    assert [(device["path"], device["is_flash"]) for device in json.loads(result.stdout)["devices"]
+            ] == [(str(disk), False), (str(flash), True)]
+    records = tmp_path / "root/var/lib/evacstore/storage/added-disks"
+    assert {path.read_text(): path.name.startswith("flash-") for path in records.iterdir()} == {
+        str(disk): False, str(flash): True}
+
+
 def test_setup_refuses_a_wrong_bundle_and_keeps_foreign_files(tmp_path):
     prepare_fleet(tmp_path, INVENTORY)
     set_up_machine(tmp_path, "spare-5", "--yes")

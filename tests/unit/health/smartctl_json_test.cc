@@ -88,6 +88,21 @@ TEST(SmartctlJsonTest, ReadsScsiCounters) {
                           .pending_sectors = 4}));
 }
 
+TEST(SmartctlJsonTest, ReadsUsedEnduranceOfEachProtocol) {
+  const auto parse_percent = [](const std::string& text) {
+    return parse_sample(text).used_endurance_percent;
+  };
+  EXPECT_EQ(parse_percent(R"({"nvme_smart_health_information_log":
+    {"media_errors": 0, "percentage_used": 112}})"), 112U);
+  EXPECT_EQ(parse_percent(R"({"scsi_grown_defect_list": 0,
+    "scsi_percentage_used_endurance_indicator": 7})"), 7U);
+  for (const auto& [value, expected] : {std::pair(91, std::optional(9UL)), {0, std::nullopt}}) {
+    EXPECT_EQ(parse_percent(fmt::format(R"({{"ata_smart_attributes": {{"table": [
+      {{"id": 5, "value": 50, "raw": {{"value": 0}}}},
+      {{"id": 177, "name": "Wear_Leveling_Count", "value": {}, "raw": {{"value": 300}}}}]}}}})", value)), expected);
+  }
+}
+
 TEST(SmartctlJsonTest, ReadsNvmeLog) {
   EXPECT_EQ(parse_sample(R"({"nvme_smart_health_information_log": {
     "critical_warning": 16, "media_errors": 2, "num_err_log_entries": 9000,
