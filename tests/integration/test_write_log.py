@@ -1,9 +1,9 @@
 """Crashes and faults of the write log, on flash devices and on hard disks alone."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-import nbd
 import pytest
 from history.records import Outcome
 
@@ -127,10 +127,10 @@ def test_disks_catch_up_without_a_full_copy_after_a_crash_destroys_the_flash_dev
     assert_contents(handle, contents)
 
 
-def test_loss_of_all_flash_devices_in_a_crash_returns_no_outdated_block(start_cluster):
+def test_loss_of_all_flash_devices_in_a_crash_blocks_reads_until_accept_salvage(start_cluster):
     cluster = start_cluster(**FLASH_OPTIONS | THREE_SERVERS)
     devices, servers = list_flash_devices(cluster), cluster.list_process_names("storage")
-    create_logged_volume(cluster)
+    handle, contents = create_logged_volume(cluster)
     cluster.kill_processes(*servers)
     for device in devices:
         destroy_file(device["path"])
@@ -138,8 +138,15 @@ def test_loss_of_all_flash_devices_in_a_crash_returns_no_outdated_block(start_cl
         cluster.start_process(server)
     wait_until(lambda: list_servers_with_lost_log(cluster) == servers, "three lost logs")
     wait_until(lambda: "salvaged_disk" in list_check_codes(cluster), "the check salvaged_disk")
-    with pytest.raises(nbd.Error):
-        cluster.connect("volume").pread(BLOCK_SIZE, 0)
+    with ThreadPoolExecutor(1) as executor:
+        read = executor.submit(handle.pread, BLOCK_SIZE, 0)
+        assert not wait([read], timeout=3).done
+        assert cluster.get_status()["health"] == "critical"
+        cluster.run("disk", "accept-salvage", *cluster.list_disk_ids())
+        read.result()
+    unchanged_offset = CHANGED_BLOCK_COUNT * BLOCK_SIZE
+    assert_contents(handle, contents[unchanged_offset:], unchanged_offset)
+    assert_three_copies(cluster)
 
 
 @pytest.mark.parametrize("stop_method", ["signal", "down"])

@@ -125,7 +125,7 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
     }
     is_relocated = EVAC_CO_TRY(co_await check_disk_identity(path, *disk.superblock));
   } else {
-    if (!is_added) EVAC_CO_TRY(co_await check_first_use(path, disk.device != nullptr));
+    if (!is_added) EVAC_CO_TRY(co_await check_first_use(specification, disk.device != nullptr));
     EVAC_CO_TRY(co_await format_device(specification, disk));
   }
   if (const auto paths = co_await update_used_paths(path); !paths) {
@@ -218,7 +218,8 @@ Task<Result<bool>> DiskOpener::check_disk_identity(std::string path, store::Supe
 }
 
 /// A missing file is nobody else's, so it is created again unless its disk was removed.
-Task<Result<void>> DiskOpener::check_first_use(std::string path, bool has_device) {
+Task<Result<void>> DiskOpener::check_first_use(DiskSpecification specification, bool has_device) {
+  const std::string& path = specification.path;
   const bool is_recorded = has_path(records_.disks, path);
   bool is_first_use = is_recorded ? !has_device : !has_path(records_.removed_disks, path);
   if (is_first_use && has_device) {
@@ -226,8 +227,9 @@ Task<Result<void>> DiskOpener::check_first_use(std::string path, bool has_device
   }
   if (is_first_use) co_return {};
   co_return make_error(ErrorCode::not_found,
-                       "the path held a disk and is now {}; only `evac disk add` formats it again",
-                       has_device ? "blank" : "missing");
+                       "the path held a disk and is now {}; only `evac {} add` formats it again",
+                       has_device ? "blank" : "missing",
+                       specification.is_log_device ? "flash" : "disk");
 }
 
 Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,

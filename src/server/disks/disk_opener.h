@@ -57,7 +57,7 @@ class DiskOpener {
   Task<Result<IdentifiedDevice>> survey_path(DiskSpecification specification);
   /// Returns true if the map records the disk at another server.
   Task<Result<bool>> check_disk_identity(std::string path, store::Superblock superblock);
-  Task<Result<void>> check_first_use(std::string path, bool has_device);
+  Task<Result<void>> check_first_use(DiskSpecification specification, bool has_device);
   Task<Result<void>> format_device(DiskSpecification specification, IdentifiedDevice& disk);
   Task<Result<std::vector<std::string>>> update_used_paths(std::optional<std::string> added_path);
 

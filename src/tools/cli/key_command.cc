@@ -22,7 +22,8 @@ std::string_view get_key_state(const KeyDescription& key, Uuid current_key_id) {
 Result<void> list_keys(Invocation& invocation, ClusterSession& session) {
   auto listing = EVAC_TRY(session.call_controller(ListKeysRequest{}));
   std::ranges::sort(listing.keys, {}, &KeyDescription::generation);
-  const std::vector<DiskSummary> disks = EVAC_TRY(session.list_disks());
+  const std::vector<DiskSummary> disks =
+      EVAC_TRY(session.call_controller(ListDisksRequest{.includes_log_devices = true})).disks;
   Json document = Json::array();
   std::vector<TableRow> rows = {{"ID", "GENERATION", "STATE", "DISKS"}};
   for (const KeyDescription& key : listing.keys) {

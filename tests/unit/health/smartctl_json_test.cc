@@ -93,13 +93,17 @@ TEST(SmartctlJsonTest, ReadsUsedEnduranceOfEachProtocol) {
     return parse_sample(text).used_endurance_percent;
   };
   EXPECT_EQ(parse_percent(R"({"nvme_smart_health_information_log":
-    {"media_errors": 0, "percentage_used": 112}})"), 112U);
+    {"media_errors": 0, "percentage_used": 112}})"),
+            112U);
   EXPECT_EQ(parse_percent(R"({"scsi_grown_defect_list": 0,
-    "scsi_percentage_used_endurance_indicator": 7})"), 7U);
+    "scsi_percentage_used_endurance_indicator": 7})"),
+            7U);
   for (const auto& [value, expected] : {std::pair(91, std::optional(9UL)), {0, std::nullopt}}) {
     EXPECT_EQ(parse_percent(fmt::format(R"({{"ata_smart_attributes": {{"table": [
       {{"id": 5, "value": 50, "raw": {{"value": 0}}}},
-      {{"id": 177, "name": "Wear_Leveling_Count", "value": {}, "raw": {{"value": 300}}}}]}}}})", value)), expected);
+      {{"id": 177, "name": "Wear_Leveling_Count", "value": {}, "raw": {{"value": 300}}}}]}}}})",
+                                        value)),
+              expected);
   }
 }
 
