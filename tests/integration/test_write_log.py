@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from history.records import Outcome
 
+from data_directories import empty_data_directory
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from recorded_load import record_load
@@ -125,6 +126,61 @@ def test_disks_catch_up_without_a_full_copy_after_a_crash_destroys_the_flash_dev
     assert cluster.get_status()["blocks_moved_total"] == 0
     assert {disk["state"] for disk in cluster.list_disks()} == {"active"}
     assert_contents(handle, contents)
+
+
+def test_flash_device_that_answers_after_the_timeout_reverts_no_later_write(start_cluster):
+    cluster = start_cluster(**FLASH_OPTIONS | THREE_SERVERS)
+    [device] = list_flash_devices(cluster, "storage-0")
+    handle, contents = create_logged_volume(cluster)
+    cluster.run("sim", "hang", device["id"])
+    cluster.kill_processes("storage-0")
+    cluster.start_process("storage-0")
+    assert_three_copies(cluster)
+    assert list_servers_with_lost_log(cluster) == ["storage-0"]
+    assert "flash_stalled" in list_check_codes(cluster)
+    handle.trim(MIB, 0)
+    contents[:MIB] = bytes(MIB)
+    cluster.run("sim", "heal", device["id"])
+    wait_for_flash_condition(cluster, device["id"], "active")
+    cluster.kill_processes("storage-0")
+    cluster.start_process("storage-0")
+    assert_three_copies(cluster)
+    assert_contents(handle, contents)
+
+
+@pytest.mark.parametrize("fault", ["fail", "hang"])
+def test_fault_of_a_hard_disk_that_has_the_log_fails_no_other_disk(start_cluster, fault):
+    # Both disks of a server are hosts of its log.
+    cluster = start_cluster(**HARD_DISK_OPTIONS)
+    disk_id = cluster.list_disk_ids("storage-0")[0]
+    with record_load(cluster, 4 * MIB, CLIENT_RATE) as load:
+        wait_for_dirty_blocks(cluster)
+        cluster.run("sim", fault, disk_id)
+        load.wait_for_progress()
+        assert {event["disk"] for event in list_disk_incidents(cluster)} <= {disk_id}
+        cluster.run("sim", "heal", disk_id)
+        cluster.kill_processes("storage-0")
+        cluster.start_process("storage-0")
+    assert list_servers_with_lost_log(cluster) == []
+
+
+def test_map_is_rebuilt_with_its_flash_devices_after_a_crash(start_cluster):
+    cluster = start_cluster(**FLASH_OPTIONS | THREE_SERVERS)
+    flash_ids = [device["id"] for device in list_flash_devices(cluster)]
+    disk_ids, names = cluster.list_disk_ids(), cluster.list_process_names()
+    _, contents = create_logged_volume(cluster)
+    cluster.kill_processes(*names)
+    for name in cluster.list_process_names("etcd"):
+        empty_data_directory(cluster, name)
+    for name in names:
+        cluster.start_process(name)
+    wait_until(lambda: "map_lost" in list_check_codes(cluster), "the check map_lost")
+    cluster.run("map", "reconcile")
+    assert_three_copies(cluster)
+    assert_contents(cluster.connect("volume"), contents)
+    assert [device["id"] for device in list_flash_devices(cluster)] == flash_ids
+    assert cluster.list_disk_ids() == disk_ids
+    assert list_servers_with_lost_log(cluster) == []
 
 
 def test_loss_of_all_flash_devices_in_a_crash_blocks_reads_until_accept_salvage(start_cluster):
