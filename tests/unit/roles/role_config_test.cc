@@ -127,6 +127,7 @@ TEST_F(ConfigTest, ErrorsNameTheFileLineAndKey) {
       {"\n[[disks]]\nsize = '1GiB'", ":7: key 'path': required"},
       {"[[disks]]\nPath = 'a'", ":7: unknown key 'Path'; did you mean 'path'?"},
       {"[[disks]]\npath = 'a'\nsize = '1GB'", ":8: key 'size': '1GB' is not a size"},
+      {"[[disks]]\npath = '/a'\n[[flash]]\npath = '/./a'", ":9: key 'path': /a is listed twice"},
       {"[[disks]]\npath = '/a'\n[[disks]]\npath = '/./a'", ":9: key 'path': /a is listed twice"}};
   for (const auto& [text, expected] : cases) {
     EXPECT_THAT(get_load_error(kStorageKeys + text),
