@@ -68,6 +68,13 @@ void AttemptLimiter::grant_waiting_requests() {
   }
 }
 
+void AttemptLimiter::decrease_limit(TimePoint start_time) {
+  // An attempt that started before the last decrease says nothing about the present limit.
+  if (start_time <= decrease_time_) return;
+  limit_ = std::max<double>(limit_ / 2, kMinimumLimit);
+  decrease_time_ = get_now();
+}
+
 void AttemptLimiter::record_latency(size_t block_count, Duration latency) {
   const auto weight = static_cast<double>(block_count);
   const TimePoint now = get_now();
@@ -82,11 +89,7 @@ void AttemptLimiter::record_latency(size_t block_count, Duration latency) {
     // Late answers beside fast attempts stem from packet loss, not from a standing queue.
     if (is_used) limit_ += weight;
   } else if (peers_.is_locally_delayed()) {
-    // An attempt that started before the last decrease says nothing about the present limit.
-    if (latency > kSlowLatency && now - latency > decrease_time_) {
-      limit_ /= 2;
-      decrease_time_ = now;
-    }
+    if (latency > kSlowLatency) decrease_limit(now - latency);
   } else if (limit_ < kBaseLimit) {
     if (is_used) limit_ += weight / limit_;
   } else if (latency > kSlowLatency) {

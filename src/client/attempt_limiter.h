@@ -11,7 +11,8 @@ namespace evac {
 /// network, where they would delay keepalives and the traffic of other clients.
 ///
 /// The limit grows while attempts are fast, returns to kBaseLimit while they are slow, and falls
-/// below that only while the link is congested. See journal/client-overload.md.
+/// below that only while the link is congested or disks refuse attempts. See
+/// journal/client-overload.md.
 ///
 /// Volumes are served in turn. One alone can use the whole limit, and several a quarter more. Each
 /// may hold at most four times what is left of that, so a volume with few requests finds room.
@@ -46,6 +47,8 @@ class AttemptLimiter {
     void record_latency(size_t block_count, Duration latency) {
       limiter_.record_latency(block_count, latency);
     }
+    /// Call it for an attempt that a disk has refused with ErrorCode::overloaded.
+    void record_overload(TimePoint start_time) { limiter_.decrease_limit(start_time); }
 
    private:
     friend AttemptLimiter;
@@ -72,6 +75,8 @@ class AttemptLimiter {
 
  private:
   void record_latency(size_t block_count, Duration latency);
+  /// Halves the limit because of an attempt that began at `start_time`.
+  void decrease_limit(TimePoint start_time);
   bool has_capacity() const;
   void grant_waiting_requests();
 

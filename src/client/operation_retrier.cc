@@ -126,6 +126,7 @@ OperationRetrier::FailedRound OperationRetrier::summarize_round(const ReplicaRou
     // A conflict is a write at or below the extent's fence, which needs another version.
     if (is_final(failure.error.code) || failure.error.code == ErrorCode::conflict)
       return {.final_error = failure.error};
+    failed.is_overloaded |= failure.error.code == ErrorCode::overloaded;
     if (failure.error.code == ErrorCode::retry && !failed.redirect) {
       failed.lagging_disks.push_back(failure.disk);
     }

@@ -89,6 +89,8 @@ class OperationRetrier {
     std::optional<ReplicaStatus> redirect;
     /// The members whose entry is older than that of the round.
     DiskList lagging_disks;
+    /// A member has refused the attempt because of its queue length.
+    bool is_overloaded = false;
   };
 
   struct AttemptQueue {
@@ -155,7 +157,12 @@ Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Atte
     }
     FailedRound failed = summarize_round(*round);
     round.reset();
-    permit.reset();
+    // A free permit would only let the next operation load the disks, whose attempt fails too.
+    if (failed.is_overloaded) {
+      queue.attempts.record_overload(start_time);
+    } else {
+      permit.reset();
+    }
     EVAC_CO_TRY(
         co_await prepare_retry(operation, *observed, std::move(failed), std::move(result).error()));
   }

@@ -15,7 +15,12 @@ ReadAttempt::ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, const R
       detail_(expects_doubtful_block ? ReadDetail::ballot_states : ReadDetail::none) {}
 
 ReadAttempt::~ReadAttempt() {
-  for (const DiskId disk : content_requested_) selector_.end_read(disk);
+  for (const DiskId disk : content_requested_) {
+    selector_.end_read(disk);
+    if (is_content_pending(disk) && selector_.is_rotational(disk)) {
+      selector_.cancel_read(disk, read_id_);
+    }
+  }
   for (const ReplicaRound::Failure& failure : round_.get_failures()) {
     selector_.penalize_disk(failure.disk);
   }
@@ -33,7 +38,7 @@ Task<Result<ReadAttempt::Contents>> ReadAttempt::run(std::span<std::byte> destin
   if (is_content_deferred_) {
     request_range(ranking_[0], true);
   } else if (!is_prefetched && selector_.can_tie(ranking_[0])) {
-    tie_.emplace(selector_.get_directory(), selector_.get_tie_stagger());
+    tie_.emplace(selector_.get_directory(), read_id_, selector_.get_tie_stagger());
     request_tied_content(ranking_[0], destination);
   } else {
     request_range(ranking_[0], false, destination);
@@ -162,13 +167,16 @@ bool ReadAttempt::is_waiting_only_for_silent_disks() const {
 }
 
 bool ReadAttempt::is_content_pending() const {
-  return std::ranges::any_of(content_requested_, [&](DiskId disk) {
-    return !contains_disk(content_answered_, disk) && round_.find_failure(disk) == nullptr;
-  });
+  return std::ranges::any_of(content_requested_,
+                             [&](DiskId disk) { return is_content_pending(disk); });
+}
+
+bool ReadAttempt::is_content_pending(DiskId disk) const {
+  return !contains_disk(content_answered_, disk) && round_.find_failure(disk) == nullptr;
 }
 
 void ReadAttempt::request_tied_content(DiskId disk, std::span<std::byte> destination) {
-  request_range(disk, false, destination, tie_->get_id());
+  request_range(disk, false, destination);
   tie_->add_member(disk);
 }
 
@@ -181,8 +189,10 @@ void ReadAttempt::extend_tie() {
   request_tied_content(*next);
 }
 
-void ReadAttempt::request_range(DiskId disk, bool is_version_only, std::span<std::byte> destination,
-                                uint64_t tie_id) {
+void ReadAttempt::request_range(DiskId disk, bool is_version_only,
+                                std::span<std::byte> destination) {
+  // A cancellation would seldom arrive before a solid-state disk has started the read.
+  const uint64_t tie_id = !is_version_only && selector_.is_rotational(disk) ? read_id_ : 0;
   version_requested_.push_back(disk);
   if (!is_version_only) {
     content_requested_.push_back(disk);

@@ -53,9 +53,10 @@ class ReadAttempt {
   Error describe_failure() const;
   bool is_waiting_only_for_silent_disks() const;
   bool is_content_pending() const;
+  /// Precondition: `disk` was asked for data.
+  bool is_content_pending(DiskId disk) const;
   bool can_supply_content(DiskId disk) const;
-  void request_range(DiskId disk, bool is_version_only, std::span<std::byte> destination = {},
-                     uint64_t tie_id = 0);
+  void request_range(DiskId disk, bool is_version_only, std::span<std::byte> destination = {});
   void request_tied_content(DiskId disk, std::span<std::byte> destination = {});
   TimePoint get_tie_time() const { return tie_ ? tie_->get_next_member_time() : TimePoint::max(); }
   void extend_tie();
@@ -87,6 +88,8 @@ class ReadAttempt {
   bool has_doubtful_block_ = false;
   bool is_abandoned_ = false;
   bool is_content_deferred_ = false;
+  /// The tie id of all requests for data.
+  uint64_t read_id_ = selector_.allocate_read_id();
   std::optional<ReadTie> tie_;
 };
 

@@ -9,9 +9,9 @@ namespace evac {
 class ReadTie {
  public:
   /// `stagger` is the time from one member to the next.
-  ReadTie(DiskDirectory& directory, Duration stagger) : directory_(directory), stagger_(stagger) {}
+  ReadTie(DiskDirectory& directory, uint64_t id, Duration stagger)
+      : directory_(directory), id_(id), stagger_(stagger) {}
 
-  uint64_t get_id() const { return id_; }
   /// Call it right after sending a request with this tie's id to `disk`.
   void add_member(DiskId disk);
   /// Returns TimePoint::max() once a member has started, or after `close`.
@@ -23,8 +23,8 @@ class ReadTie {
   Task<void> cancel_member(DiskId disk);
 
   DiskDirectory& directory_;
+  uint64_t id_;
   Duration stagger_;
-  uint64_t id_ = get_random()() | 1U;
   TimePoint start_time_ = get_now();
   DiskList members_;
   bool is_closed_ = false;

@@ -1,5 +1,7 @@
 #include "client/replica_selector.h"
 
+#include "protocol/tie_messages.h"
+
 namespace evac {
 namespace {
 
@@ -78,6 +80,17 @@ void ReplicaSelector::record_round_trip(Duration round_trip) {
 
 Duration ReplicaSelector::get_tie_stagger() const {
   return std::max(kMinimumStagger, kStaggerRoundTrips * mean_round_trip_);
+}
+
+void ReplicaSelector::cancel_read(DiskId disk, uint64_t read_id) {
+  cancellations_.spawn(send_cancellation(disk, read_id));
+}
+
+Task<void> ReplicaSelector::send_cancellation(DiskId disk, uint64_t read_id) {
+  // A server drops the reads of a closed connection by itself.
+  const RpcClient* connection = directory_.find_connection(disk);
+  if (connection == nullptr || connection->is_down()) co_return;
+  std::ignore = co_await directory_.call(CancelReadRequest{{disk}, read_id});
 }
 
 void ReplicaSelector::record_status(DiskId disk, const ReplicaStatus& status) {

@@ -40,6 +40,10 @@ class ReplicaSelector {
   /// How long a tied read waits for a replica to start before it is queued on the next one.
   Duration get_tie_stagger() const;
 
+  uint64_t allocate_read_id() { return ++last_read_id_; }
+  /// Has `disk` drop the read with `read_id` from its queue. It does not wait for the response.
+  void cancel_read(DiskId disk, uint64_t read_id);
+
   /// Counts a data read until `end_read`.
   void begin_read(DiskId disk) { ++loads_[disk].pending_reads; }
   void end_read(DiskId disk) { --loads_[disk].pending_reads; }
@@ -77,6 +81,7 @@ class ReplicaSelector {
     TimePoint refusal_time;
   };
 
+  Task<void> send_cancellation(DiskId disk, uint64_t read_id);
   double estimate_cost(DiskId disk, TimePoint now, bool is_prefetching = false);
 
   DiskDirectory& directory_;
@@ -85,6 +90,8 @@ class ReplicaSelector {
   bool was_last_disk_rotational_ = false;
   Duration mean_round_trip_{};
   Duration mean_read_latency_ = 10ms;
+  uint64_t last_read_id_ = 0;
+  TaskScope cancellations_;
 };
 
 }  // namespace evac

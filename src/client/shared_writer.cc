@@ -21,7 +21,8 @@ Task<Result<void>> SharedWriter::write_range(ExtentRange range, Buffer data,
                                              const WriteGate& gate) {
   EVAC_CHECK(range.block_count > 0);
   EVAC_CHECK(data.empty() || data.size() == range.block_count * kBlockSize);
-  return execute_write({range, std::move(data), blocks_.allocate_sequence_number()}, gate);
+  const Write write{range, std::move(data), blocks_.allocate_sequence_number()};
+  co_return co_await merger_.write_range(range, [&] { return execute_write(write, gate); });
 }
 
 BlockOperation SharedWriter::start_operation(const Write& write) const {

@@ -4,6 +4,7 @@
 #include "client/overtaken_write.h"
 #include "client/version_reserver.h"
 #include "client/volume.h"
+#include "client/write_merger.h"
 
 namespace evac {
 
@@ -61,6 +62,7 @@ class SharedWriter {
   BlockRegister& blocks_;
   Generation generation_;
   VersionReserver reserver_;
+  WriteMerger merger_;
   Result<void> status_;
 };
 

@@ -100,7 +100,15 @@ TEST_F(BallotRaceTest, VersionQueryReportsAFencedWriteThatIsBeingStored) {
 TEST_F(BallotRaceTest, SettlingUsesNoBallotThatWasPromisedToAnotherReplica) {
   run_after_promise([&](VolumeClient& gateway) -> Task<Result<void>> {
     const auto prepare_second_ballot = [&]() -> Task<void> {
-      EXPECT_TRUE(co_await prepare_members(gateway, second_ballot));
+      // The resolver then waits for this member between its last version query and its promises.
+      stop_controllers();
+      get_server(entry.current[0]).pause_process();
+      co_await sleep_for(3 * kDiskLatency);
+      for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+        EXPECT_TRUE(co_await call_replica(gateway, disk, get_record().generation,
+                                          PrepareBlockRequest{.ballot = second_ballot}));
+      }
+      get_server(entry.current[0]).resume_process();
     };
     const Block block = EVAC_CO_TRY(co_await settle_during(gateway, prepare_second_ballot()));
     EXPECT_GT(block.version, second_ballot);

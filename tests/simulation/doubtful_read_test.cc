@@ -228,6 +228,10 @@ TEST_F(DoubtfulReadTest, SlowFetchDoesNotUndoABallotThatWasDecidedMeanwhile) {
     cluster.inject_faults(get_slot(get_third()), {.latency = 45ms});
     std::set<Version> ballots;
     EVAC_CO_TRY(co_await run_concurrently(2, 2, [&](size_t index) -> Task<Result<void>> {
+      if (index == 0) {
+        co_await sleep_for(10ms);
+        cluster.inject_faults(get_slot(get_third()), {.heal = true});
+      }
       ballots.insert(EVAC_CO_TRY(co_await call_replica(other, entry.current[1 + index], generation,
                                                        ResolveBlockRequest{}))
                          .block.version);

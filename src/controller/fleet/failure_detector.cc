@@ -14,20 +14,34 @@ struct ModelTimes {
   Duration slow_threshold{};
 };
 
+/// True if the disk has just stalled, or is about to.
+bool is_pausing(const FleetDisk& disk) {
+  return disk.history.get_peak_service_time() >= kDeviceDeadline / 2;
+}
+
 std::map<std::string_view, ModelTimes> compute_slow_thresholds(const Fleet& fleet) {
   std::map<std::string_view, ModelTimes> models;
   std::vector<Duration> fleet_times;
+  size_t available_count = 0;
+  size_t pausing_count = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
     ModelTimes& model = models[disk.record.model];
-    if (!fleet.is_readable(disk) || disk.record.is_log_device) continue;
-    model.service_times.push_back(disk.report.statistics.service_time);
-    fleet_times.push_back(disk.report.statistics.service_time);
+    if (!fleet.is_available(disk) || disk.record.is_log_device) continue;
+    ++available_count;
+    pausing_count += is_pausing(disk) ? 1 : 0;
+    if (fleet.is_stalled(disk)) continue;
+    // The reports of a shared delay end one by one, so the last ones are compared with peaks.
+    model.service_times.push_back(disk.history.get_peak_service_time());
+    fleet_times.push_back(model.service_times.back());
   }
+  const bool is_pause_shared = pausing_count >= kReplicaCount && pausing_count == available_count;
   for (auto& [name, model] : models) {
     const Duration median = find_median_delay(
         model.service_times.size() >= kReplicaCount ? model.service_times : fleet_times);
     model.slow_threshold =
-        std::min(get_outlier_threshold(median, kMinimumSlowServiceTime), kDeviceDeadline);
+        is_pause_shared
+            ? Duration::max()
+            : std::min(get_outlier_threshold(median, kMinimumSlowServiceTime), kDeviceDeadline);
   }
   return models;
 }
@@ -36,6 +50,9 @@ std::map<std::string_view, ModelTimes> compute_slow_thresholds(const Fleet& flee
 
 void FailureDetector::record_tick(const Fleet& fleet, std::deque<FleetDisk>& disks,
                                   Duration grace_period) {
+  for (FleetDisk& disk : disks) {
+    disk.history.record_service_time(disk.report.statistics.service_time);
+  }
   const auto models = compute_slow_thresholds(fleet);
   online_count_ = unheard_count_ = heard_offline_count_ = 0;
   has_unknown_shard_ = false;

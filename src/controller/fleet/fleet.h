@@ -100,7 +100,11 @@ class Fleet {
   bool is_readable(const FleetDisk& disk) const { return is_available(disk) && !is_stalled(disk); }
   /// Stalled, or at present much slower than the other disks of its model.
   bool is_outlier(const FleetDisk& disk) const {
-    return disk.report.statistics.service_time >= disk.slow_threshold && is_available(disk);
+    const Duration service_time = disk.report.statistics.service_time;
+    const Duration confirmed_time =
+        is_stalled(disk) ? service_time
+                         : std::min(service_time, disk.history.get_confirmed_service_time());
+    return confirmed_time >= disk.slow_threshold && is_available(disk);
   }
   /// What the leader records as DiskRecord::is_slow.
   bool is_slow(const FleetDisk& disk) const { return disk.history.is_slow() || is_outlier(disk); }

@@ -74,6 +74,7 @@ Task<Result<Version>> promise_ballot(const ShardView& view, HostedDisk& disk, Re
   // A ballot that is being stored is probably decided soon, and then needs no successor.
   while (ballot == Version{} && get_now() < deadline &&
          replica.has_pending_write(UINT64_MAX, disk.monitor.get_stall_count()) &&
+         !replica.has_fenced_write(generation) &&
          has_incomplete_fenced_write(view, disk, replica, index)) {
     co_await replica.write_completed.wait_for(kWriteCheckInterval);
   }

@@ -86,11 +86,22 @@ Task<bool> query_read_quorum(ShardState& shard, const Replica& replica) {
   co_return true;
 }
 
+bool has_absent_member(const ShardState& shard, const Replica& replica) {
+  return std::ranges::any_of(replica.entry.current, [&](DiskId member) {
+    return shard.directory.get_presence(member, Revision::none) != DiskPresence::online;
+  });
+}
+
 /// Only a verification for which reads wait may preempt the clients of other extents.
 Task<void> verify_expedited_replica(ShardState& shard, HostedDisk& disk, ExtentId extent) {
   const auto is_unverified = [&] { return disk.unverified_extents.contains(extent); };
   const bool has_read_quorum =
       is_unverified() && co_await query_read_quorum(shard, *disk.replicas.at(extent));
+  if (is_unverified() && !has_read_quorum) {
+    // The reads would otherwise wait until the replica has copied all writes that it has missed.
+    Replica& replica = *disk.replicas.at(extent);
+    if (has_absent_member(shard, replica)) disk.restore_verification(replica);
+  }
   if (is_unverified() &&
       (has_read_quorum ||
        !co_await synchronize_replica(shard, disk, disk.replicas.at(extent), IoPriority::critical,

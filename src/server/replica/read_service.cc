@@ -68,7 +68,7 @@ Task<Result<ReadBlockRequest::Response>> ReadService::read_block(const ReadBlock
 
 Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRangeRequest& request,
                                                                  const RpcServer::Peer& peer) {
-  TiedReads::Read read(tied_reads_, {peer->connection_number, request.tie_id});
+  TiedReads::Read read(tied_reads_, *peer, request.tie_id);
   const RequestTarget target =
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
   EVAC_CO_TRY(validate_range(request.range));

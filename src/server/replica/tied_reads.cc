@@ -2,7 +2,14 @@
 
 namespace evac {
 
-TiedReads::Read::Read(TiedReads& reads, Key key) : key_(std::move(key)) {
+namespace {
+
+constexpr Duration kConnectionCheckInterval = 100ms;
+
+}  // namespace
+
+TiedReads::Read::Read(TiedReads& reads, const RpcPeer& peer, uint64_t tie_id)
+    : peer_(peer), key_(peer.connection_number, tie_id) {
   if (key_.second != 0) reads.reads_.insert(*this);
 }
 
@@ -15,8 +22,16 @@ Task<std::vector<Block>> TiedReads::Read::read_unless_cancelled(Task<std::vector
   std::optional<std::vector<Block>> blocks;
   if (!is_cancelled()) task_.spawn(internal::store_result(std::move(read), blocks));
   const ScopeExit cancel([&] { task_.cancel_all(); });
+  TaskScope connection_check;
+  connection_check.spawn(cancel_after_disconnection());
   co_await task_.join();
   co_return std::move(blocks).value_or(std::vector<Block>());
+}
+
+/// The connection can belong to another thread, so its end cannot notify a signal.
+Task<void> TiedReads::Read::cancel_after_disconnection() {
+  while (peer_.is_connected) co_await sleep_for(kConnectionCheckInterval);
+  if (state_ == State::queued) leave_queue(State::cancelled);
 }
 
 void TiedReads::Read::leave_queue(State state) {

@@ -14,13 +14,15 @@ class TiedReads {
   /// One read, from the arrival of its request until its answer. With tie id 0 it is not tied.
   class Read : public SetHook {
    public:
-    Read(TiedReads& reads, Key key);
+    /// `peer` must outlive the read.
+    Read(TiedReads& reads, const RpcPeer& peer, uint64_t tie_id);
     Read(const Read&) = delete;
     ~Read() { dequeued_.notify_all(); }
 
     /// Returns the `on_start` of the store's read.
     std::function<void()> make_start_callback();
-    /// Returns the result of `read`, or no block if it is cancelled.
+    /// Returns the result of `read`, or no block if it is cancelled. The end of its connection
+    /// cancels a queued read too.
     Task<std::vector<Block>> run_read(Task<std::vector<Block>> read) {
       return is_linked() ? read_unless_cancelled(std::move(read)) : std::move(read);
     }
@@ -31,8 +33,10 @@ class TiedReads {
     enum class State : uint8_t { queued, running, cancelled };
 
     Task<std::vector<Block>> read_unless_cancelled(Task<std::vector<Block>> read);
+    Task<void> cancel_after_disconnection();
     void leave_queue(State state);
 
+    const RpcPeer& peer_;
     Key key_;
     State state_ = State::queued;
     Signal dequeued_;

@@ -232,7 +232,11 @@ TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCop
     EXPECT_LE(before.write_p99_ms, 1.5 * alone.write_p99_ms);
     const StormFigures during = StormModel(options).measure_phase(true);
     EXPECT_GE(during.copy_bytes_per_second, 1.4e6);
-    EXPECT_KNOWN_FAILURE(EXPECT_GE(during.copy_bytes_per_second, 1.5e6));
+    if (slot_count == 1) {
+      EXPECT_KNOWN_FAILURE(EXPECT_GE(during.copy_bytes_per_second, 1.5e6));
+    } else {
+      EXPECT_GE(during.copy_bytes_per_second, 1.5e6);
+    }
     EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
     EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms);
   }
