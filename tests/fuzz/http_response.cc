@@ -1,5 +1,5 @@
 #include "etcd/client/watch_decoder.h"
-#include "etcd/launcher/peer_probe.h"
+#include "etcd/launcher/membership.h"
 #include "input_stream.h"
 #include "runtime/event_loop.h"
 

@@ -1,6 +1,8 @@
 // No generation fences an unacknowledged write to a shared volume, so later writes and zeroings
 // need a higher version.
 
+#include <gmock/gmock.h>
+
 #include "protocol/range_messages.h"
 #include "protocol/shared_write_messages.h"
 #include "simulation/scripted_extent.h"

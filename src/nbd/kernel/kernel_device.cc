@@ -9,6 +9,7 @@
 #include <fstream>
 #include <functional>
 
+#include "base/ids.h"
 #include "base/time.h"
 
 namespace evac::nbd {

@@ -35,7 +35,7 @@ TEST_F(CapacityForecastTest, LargeRackHoldsOnlyOneCopy) {
   add_servers({1, 1, 1, 1, 2, 3});
   EXPECT_EQ(get_capacity().limit_bytes, 87 * kMiB);
   add_servers({4, 4});
-  EXPECT_EQ(get_capacity().limit_bytes, 2 * 87 * kMiB);
+  EXPECT_EQ(get_capacity().limit_bytes, 2 * (87 * kMiB));
   EXPECT_EQ(get_capacity().largest_rack, "rack-1");
   EXPECT_EQ(get_capacity().rack_loss_limit_bytes, 80 * kMiB);
 }

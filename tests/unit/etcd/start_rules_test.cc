@@ -1,6 +1,7 @@
 /// Exhaustive searches over the launcher's two decision functions.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <bit>
 #include <set>
 

@@ -1,5 +1,7 @@
 #include "disk/engine/log/write_log.h"
 
+#include "disk/engine/log/log_ring.h"
+
 namespace evac {
 namespace {
 
