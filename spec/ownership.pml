@@ -11,6 +11,7 @@ mtype = {
   no_rule,
   token_is_identity, token_limit, activation_raises_generation, reconnection_activates,
   ended_writer_unsettles, refused_open_raises_claim, claim_before_send, claim_checks_activation,
+  claim_clears_owner_tokens,
   claim_adopts_generation, session_read_is_decided, session_read_fences,
   unknown_write_needs_barrier, release_checks_activation, release_ends_activation,
   release_reports_unknown_write,
@@ -74,7 +75,9 @@ mtype:role = { closed, reader, standby, activated };
 #define IS_SUCCESSOR(h) (MIGRATION && (h) == 1)
 #define IS_ELIGIBLE(h) \
   (!HAS_RULE(token_limit) || last_writer == TOKEN(h) || last_claim == limit[h] || \
-   (IS_SUCCESSOR(h) && (last_writer == TOKEN(0) || !HAS_RULE(successor_names_source))))
+   is_owner_token[h] || \
+   (IS_SUCCESSOR(h) && \
+    (last_writer == TOKEN(0) || is_owner_token[0] || !HAS_RULE(successor_names_source))))
 #define OPENS_AS_STANDBY(h) (IS_SUCCESSOR(h) && last_writer != TOKEN(h))
 #define RUNS_GUEST(h) (!MIGRATION || guest_host == (h))
 #define IS_IDLE(h) (role[h] != closed && pending_value[h] == 0)
@@ -95,6 +98,8 @@ mtype:role = { closed, reader, standby, activated };
 /* The volume record. An activation is named by the generation that it has committed. */
 byte generation, settled_generation, activation, last_writer, last_claim = 1;
 bool has_writer;
+/* Any session can run on the owner's host, which is the worst case. */
+bool is_owner_token[2];
 /* The highest last_claim of any history, and the record before the latest claim. */
 byte claim_count = 1, earlier_writer, earlier_claim = 1;
 
@@ -147,7 +152,8 @@ inline check_state() {
 
 inline raise_claim() {
   claim_count++;
-  last_claim = claim_count
+  last_claim = claim_count;
+  WHEN(HAS_RULE(claim_clears_owner_tokens), is_owner_token[0] = false; is_owner_token[1] = false)
 }
 
 inline commit_activation() {
@@ -247,6 +253,7 @@ inline step_host(h) {
        :: else -> commit_activation()
        fi;
        own_activation[h] = activation;
+       is_owner_token[h] = last_writer != TOKEN(h);
        adopt_generation(h)
      }
   /* An open beside a writer that the controller does not end. */
