@@ -184,6 +184,31 @@ TEST_F(FullReplicaTest, NewClientLearnsOfFullDisksFromTheMap) {
   });
 }
 
+TEST_F(FullReplicaTest, BlockThatEveryMemberHasRefusedIsReadWithoutABarrier) {
+  cluster.get_slots().back().image->size_bytes = 64 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    const Generation generation = map.find_volume(extent.volume)->generation;
+    co_await write_without_lease(client, *volume, kFittingBlockCount);
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, kFittingBlockCount + 1, 1)), 0);
+    for (const DiskId disk : entry.current) co_await restart_server(client, disk);
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount);
+    EVAC_CO_TRY(co_await volume->read(kFittingBlockCount * kBlockSize, 2 * kBlockSize));
+    EXPECT_EQ(map.find_volume(extent.volume)->generation, generation);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, BlockThatOneMemberHasStoredIsReadAfterABarrier) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await create_refused_writes(client, 1));
+    const Generation generation = map.find_volume(extent.volume)->generation;
+    EVAC_CO_TRY(co_await volume->read(kFittingBlockCount * kBlockSize, kBlockSize));
+    EXPECT_GT(map.find_volume(extent.volume)->generation, generation);
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, TimeoutBesideFullDiskIsReportedAsLackOfSpace) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await fill_disks(client));

@@ -303,6 +303,27 @@ TEST_F(WriteLogTest, FullDiskRefusesNewBlocksBeforeAcknowledging) {
   EXPECT_EQ(get_store().get_usage().used_bytes, usage.used_bytes);
 }
 
+TEST_F(WriteLogTest, BlockOnFullDiskSurvivesFailedAppendOnlyIfAcknowledged) {
+  uint32_t count = 0;
+  while (
+      write(0, make_data_block(count % kExtentBlocks, 5), make_extent(1 + count / kExtentBlocks))) {
+    ++count;
+  }
+  ASSERT_TRUE(write(0, Block{0, make_data_block(0, 6).version}, make_extent(1)));
+  bind_disk(0);
+  runtime.run_for(2 * options.destaging_interval);
+  // The first frame has the last free block, and the ring stores the second one late.
+  log_write(make_data_block(0, 7));
+  disks[kFlash].inject_faults({.hang = Hang{1min}});
+  const Result<void> overwrite = write(0, make_data_block(0, 8));
+  EXPECT_TRUE(overwrite) << overwrite.error().message;
+  EXPECT_EQ(write(0, make_data_block(1, 9)).error().code, ErrorCode::no_space);
+  runtime.run_for(2min);
+  restart();
+  expect_block(0, 8);
+  EXPECT_EQ(get_info(1).state, BlockState::zero);
+}
+
 TEST(HardDiskLogTest, RotatesOverEligibleDisksOnly) {
   LoggedServer server(5, /*has_flash=*/false);
   server.restart();

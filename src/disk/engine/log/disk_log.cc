@@ -251,13 +251,26 @@ Task<Result<void>> DiskLog::log_frames(uint64_t first_number, uint64_t end_numbe
   if (is_destaging_due()) frames_changed_.notify_all();
   if (is_marked) co_return {};
   const Result<void> result =
-      co_await writer_.write_blocks(extent, std::move(blocks), IoPriority::client, space_class);
+      co_await writer_.write_blocks(extent, blocks, IoPriority::client, space_class);
   for (uint64_t number = first_number; number < end_number && !is_dropped(); ++number) {
     writes_.find_frame(number)->state = FrameState::resolved;
   }
   has_unreleased_frame_ |= !is_dropped();
   if (!result) awaited_number_ = std::max(awaited_number_, end_number);
-  co_return result;
+  if (result || result.error().code != ErrorCode::no_space) co_return result;
+  co_return co_await repeat_refused_write(extent, std::move(blocks), space_class);
+}
+
+Task<Result<void>> DiskLog::repeat_refused_write(ExtentId extent, std::vector<Block> blocks,
+                                                 SpaceClass space_class) {
+  co_return co_await run_after_release(
+      make_write_scope(extent, blocks), writes_.get_end_number(),
+      writer_.write_blocks(extent, blocks, IoPriority::client, space_class));
+}
+
+DiskLog::Scope DiskLog::make_write_scope(ExtentId extent, std::span<const Block> blocks) {
+  return {extent, blocks.size() == 1 ? std::optional(blocks[0].index) : std::nullopt,
+          std::ranges::min(blocks, {}, &Block::version).version};
 }
 
 Task<bool> DiskLog::append_frames(uint64_t first_number, uint64_t end_number) {
@@ -290,8 +303,7 @@ Task<Result<void>> DiskLog::write_directly(ExtentId extent, std::vector<Block> b
     return writer_.write_blocks(extent, blocks, IoPriority::client, space_class);
   };
   if (writes_.get_frames().empty() || blocks.empty()) co_return co_await write_blocks();
-  Scope scope{extent, blocks.size() == 1 ? std::optional(blocks[0].index) : std::nullopt,
-              std::ranges::min(blocks, {}, &Block::version).version};
+  const Scope scope = make_write_scope(extent, blocks);
   // The writer compares the contents of an equal version with the stored block.
   const bool is_repeated = std::ranges::any_of(writes_.get_frames(), [&](const Frame& frame) {
     return frame.extent == extent && std::ranges::any_of(blocks, [&](const Block& block) {
@@ -301,8 +313,7 @@ Task<Result<void>> DiskLog::write_directly(ExtentId extent, std::vector<Block> b
   const Result<void> result =
       co_await (is_repeated ? run_after_frames(scope, write_blocks()) : write_blocks());
   if (result || result.error().code != ErrorCode::no_space) co_return result;
-  // A logged trim frees its space, and a logged block has a slot to replace, only once destaged.
-  co_return co_await run_after_release(scope, writes_.get_end_number(), write_blocks());
+  co_return co_await repeat_refused_write(extent, std::move(blocks), space_class);
 }
 
 bool DiskLog::has_incomplete_write(ExtentId extent, Version highest_version,

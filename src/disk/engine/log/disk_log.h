@@ -72,6 +72,12 @@ class DiskLog {
   Task<bool> append_frames(uint64_t first_number, uint64_t end_number);
   Task<Result<void>> write_directly(ExtentId extent, std::vector<Block> blocks,
                                     SpaceClass space_class);
+  /// Repeats a direct write that got ErrorCode::no_space once all present frames are released. A
+  /// logged trim has then freed its space, a logged block has a slot to replace, and no replay can
+  /// store a refused block whose append has failed.
+  Task<Result<void>> repeat_refused_write(ExtentId extent, std::vector<Block> blocks,
+                                          SpaceClass space_class);
+  static Scope make_write_scope(ExtentId extent, std::span<const Block> blocks);
   Task<Result<void>> run_after_release(Scope scope, uint64_t end_number,
                                        Task<Result<void>> operation);
   /// Returns one more than the number of the last frame of `scope`, or 0.
