@@ -30,10 +30,20 @@ bool has_been_current(const HostedDisk& disk, const ExtentEntry& stored, const E
   return contains_disk(stored.current, disk.id) || contains_disk(entry.current, disk.id);
 }
 
+/// True if the disk has migrated blocks of `extent` that can precede its join. Format 2 recorded no
+/// revision of a join, so only a stored entry proves which membership they belong to.
+bool has_ambiguous_join(const HostedDisk& disk, ExtentId extent, const ExtentEntry& entry) {
+  const ReplicaJoin join = entry.get_join(disk.id);
+  return join.revision == Revision::none &&
+         disk.store->has_former_join(extent, {join.epoch, Revision{UINT64_MAX}});
+}
+
 /// Compares an entry of the disk's first snapshot with what earlier processes have stored.
 TrustState compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, ExtentId extent,
                                 const ExtentEntry& entry) {
   const std::optional<ExtentEntry> stored = disk.mirror.find_stored_entry(extent);
+  if (!stored && has_ambiguous_join(disk, extent, entry))
+    record_rollback(disk, extent, kSalvagedKey);
   if (contains_disk(entry.synchronized_members, disk.id) &&
       !(stored && contains_disk(stored->synchronized_members, disk.id))) {
     record_rollback(disk, extent, kRelocatedKey);

@@ -2,6 +2,7 @@
 
 #include "simulation/scripted_takeover.h"
 #include "support/journal_damage.h"
+#include "support/old_disk_builder.h"
 
 namespace evac::simulation::discarded_write_test {
 namespace {
@@ -122,6 +123,58 @@ TEST_F(DiscardedWriteTest, RollbackWithoutStoredEntryBesideRestartRevivesNoWrite
     const Connection owner = EVAC_CO_TRY(co_await discard_write_and_rejoin(gateway));
     co_await restart_with_image(*image, StopKind::power_loss);
     co_await expect_reads(owner, kAcknowledgedValue);
+    co_return {};
+  });
+}
+
+/// The holder leaves and rejoins the extent in the format of the parameter. It is then rolled back
+/// to an image of that format from before it left.
+class RejoinBeforeUpgradeTest : public DiscardedWriteTest,
+                                public testing::WithParamInterface<std::tuple<uint8_t, bool>> {
+ protected:
+  RejoinBeforeUpgradeTest() { database.set_entry_format(get_format_version()); }
+
+  static uint8_t get_format_version() { return std::get<0>(GetParam()); }
+  static bool has_stored_entry() { return std::get<1>(GetParam()); }
+
+  Task<Result<MemoryDisk>> make_old_image(VolumeClient& gateway) {
+    const Block block = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0])).block;
+    MemoryDisk image = get_image(entry.current[0]);
+    const auto present = EVAC_CO_TRY(co_await open_block_store(
+        std::make_unique<MemoryDevice>(std::make_shared<MemoryDisk>(image)),
+        {map.get_cluster()->id, kExtentBlocks}));
+    store::OldDiskBuilder builder(image, get_format_version(), kExtentBlocks, map.get_cluster()->id,
+                                  present->get_uuid());
+    builder.set_map_revision(present->get_map_revision());
+    for (const auto& [key, value] : present->get_records().list_records()) {
+      if (has_stored_entry() || key != "e" + encode_value(extent)) builder.put_value(key, value);
+    }
+    builder.write_blocks(extent, {block});
+    co_return image;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, RejoinBeforeUpgradeTest,
+                         testing::Combine(testing::Values(2, 3), testing::Bool()));
+
+TEST_P(RejoinBeforeUpgradeTest, RollbackBesideRestartRevivesNoWrite) {
+  run_gateways([&](VolumeClient& former_gateway, VolumeClient& gateway) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await abandon_write(former_gateway));
+    co_await sleep_for(kStartTime);
+    const MemoryDisk image = EVAC_CO_TRY(co_await make_old_image(gateway));
+    EVAC_CO_TRY(co_await fail_disk(gateway, entry.current[0]));
+    co_await wait_until_replaced(entry.current[0]);
+    co_await fence_volume(gateway);
+    get_holder().start_process();
+    co_await sleep_for(kStartTime);
+    const Connection owner = EVAC_CO_TRY(co_await discard_write_and_rejoin(gateway));
+    database.set_entry_format(kMapFormatVersion);
+    co_await restart_with_image(image, StopKind::power_loss);
+    co_await expect_reads(owner, kAcknowledgedValue);
+    for (const DiskId disk : entry.current) {
+      const Block block = EVAC_CO_TRY(co_await read_replica(gateway, disk)).block;
+      EXPECT_EQ(block.data.get_span().back(), std::byte{kAcknowledgedValue});
+    }
     co_return {};
   });
 }

@@ -376,6 +376,52 @@ TEST_F(IncompleteMapTest, TwoOutdatedCopiesAreNoSecondHistory) {
   });
 }
 
+/// The members have changed in format 2, whose entries do not prove that a copy is outdated.
+class MigratedOutdatedCopyTest : public IncompleteMapTest {
+ protected:
+  MigratedOutdatedCopyTest() { database.set_entry_format(2); }
+
+  Task<Result<ReconcileMapRequest::Response>> rebuild_after_upgrade(std::vector<Machine*> absent) {
+    database.set_entry_format(kMapFormatVersion);
+    return rebuild_from(list_other_servers(absent));
+  }
+};
+
+TEST_F(MigratedOutdatedCopyTest, LeavesAMovedExtentUnconfirmedUntilAnotherMemberReturns) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_rebalancing_enabled = false}));
+    EVAC_CO_TRY(co_await replace_member_with_abandoned_write());
+    const std::vector<Machine*> absent = {members_[1], members_[2]};
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, absent));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::undrain, absent));
+    EVAC_CO_TRY(co_await rebuild_after_upgrade(absent));
+    EVAC_CO_TRY(co_await expect_value("scans", -1, 1));
+    co_await start_servers(absent);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_no_abandoned_write();
+  });
+}
+
+TEST_F(MigratedOutdatedCopyTest, TwoLeaveAnExtentUnconfirmedUntilTheyAreStopped) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    const std::vector<Machine*> failed = {members_[0], members_[1]};
+    EVAC_CO_TRY(co_await write_replicas({failed[0]}, {volume_id_, 0}, 1));
+    for (Machine* server : failed) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, failed));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, {members_[2]}));
+    const auto report = EVAC_CO_TRY(co_await rebuild_after_upgrade({}));
+    EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories")).Times(1));
+    EVAC_CO_TRY(co_await expect_value("scans", -1, 1));
+    for (Machine* server : failed) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_await start_servers(failed);
+    co_return co_await expect_no_abandoned_write();
+  });
+}
+
 TEST_F(IncompleteMapTest, FormerMemberIsNotMergedAfterMissingTwoRebuilds) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await replace_member_with_abandoned_write());

@@ -292,6 +292,25 @@ TEST_F(LateDiskTest, FenceAndRestoreThatOnlyAbsentDisksRecordAreTakenIn) {
   });
 }
 
+TEST_F(LateDiskTest, RemovedDiskWithoutRecordsTakesNoPartInARebuild) {
+  database.set_entry_format(1);
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::vector<Machine*> retired = {list_members({id, 0})[0]};
+    retired[0]->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await erase_disk_records(*retired[0]));
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, retired));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, retired));
+    database.set_entry_format(kMapFormatVersion);
+    co_await sleep_for(kStartTime);
+    replace_map();
+    co_await start_servers(retired);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
 class UnevenServerTest : public MapRecoveryTest {
  protected:
   UnevenServerTest() : MapRecoveryTest({.disks_per_server = 2, .extent_blocks = kExtentBlocks}) {}

@@ -112,6 +112,21 @@ class MapRecoveryTest : public RecoveryFixture {
     co_return {};
   }
 
+  /// Leaves the disks of the stopped `server` without copies of the map, as format 1 did.
+  Task<Result<void>> erase_disk_records(const Machine& server) {
+    for (const DiskSlot& slot : cluster.get_slots()) {
+      if (&cluster.get_servers()[slot.server_index] != &server) continue;
+      const auto store =
+          EVAC_CO_TRY(co_await open_block_store(std::make_unique<MemoryDevice>(slot.image),
+                                                {load_map().get_cluster()->id, kExtentBlocks}));
+      for (const auto& [key, value] : auto(store->get_records().list_records())) {
+        store->get_records().erase_record(key);
+      }
+      EVAC_CO_TRY(co_await store->get_records().commit_records());
+    }
+    co_return {};
+  }
+
   Task<Result<Revision>> commit_change(KeyValue change) {
     const std::unique_ptr<MapStore> store = database.create_store("client");
     co_return co_await store->commit({.changes = {std::move(change)}});

@@ -327,9 +327,23 @@ TEST_F(MovedAfterRollbackTest, LossThatWasAcceptedBeforeBothHistoriesFreesNeithe
   });
 }
 
-/// Both histories add disks to a cluster of three servers, and give them the same ids.
-class ReusedDiskIdTest : public DivergedRollbackTest {
+TEST_F(MovedAfterRollbackTest, MissedHistoryOfFormat2IsNotFreed) {
+  database.set_entry_format(2);
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_both_histories());
+    EVAC_CO_TRY(co_await move_extent_again());
+    database.set_entry_format(kMapFormatVersion);
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    co_return co_await select_true_history();
+  });
+}
+
+/// Both histories add disks to a cluster of three servers, and give them the same ids. The
+/// parameter is the format in which they do so.
+class ReusedDiskIdTest : public DivergedRollbackTest, public testing::WithParamInterface<uint8_t> {
  protected:
+  ReusedDiskIdTest() { database.set_entry_format(GetParam()); }
+
   /// Leaves only `outdated_servers_` running.
   Task<Result<void>> write_with_new_disks(Network& network) {
     client_network = &network;
@@ -349,18 +363,22 @@ class ReusedDiskIdTest : public DivergedRollbackTest {
     replace_map(std::move(image));
     co_await start_servers(outdated_servers_);
     EVAC_CO_TRY(co_await fail_servers({servers[2]}));
-    co_return co_await fill_volume("scans", 3, 1);
+    EVAC_CO_TRY(co_await fill_volume("scans", 3, 1));
+    database.set_entry_format(kMapFormatVersion);
+    co_return {};
   }
 };
 
-TEST_F(ReusedDiskIdTest, RebuildKeepsBothHistories) {
+INSTANTIATE_TEST_SUITE_P(, ReusedDiskIdTest, testing::Values(2, kMapFormatVersion));
+
+TEST_P(ReusedDiskIdTest, RebuildKeepsBothHistories) {
   run_script([&](Network& network) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_with_new_disks(network));
     co_return co_await select_true_history();
   });
 }
 
-TEST_F(ReusedDiskIdTest, HistoryThatARebuildHasMissedIsNotFreed) {
+TEST_P(ReusedDiskIdTest, HistoryThatARebuildHasMissedIsNotFreed) {
   run_script([&](Network& network) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_with_new_disks(network));
     EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
@@ -509,6 +527,30 @@ TEST_F(RollbackTest, OneBlankDiskBesideOneOldDiskDoesNotHideALostMap) {
     cluster.replace_disk(cluster.get_slots()[0]);
     co_await start_servers({&cluster.get_servers().front(), &cluster.get_servers().back()});
     co_return co_await expect_check("map_lost");
+  });
+}
+
+TEST_F(RollbackTest, IsRecognizedByADiskOfFormat1AfterTheRevisionsHaveCaughtUp) {
+  run_operator([&]() -> Task<Result<void>> {
+    cluster.get_servers()[0].stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    MapDatabase::Image image = database.save_image();
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    Machine& server = *list_members({id, 0})[0];
+    const Revision revision = database.get_revision();
+    stop_running_servers();
+    const MapState state = load_map();
+    cluster.get_state_directory(server.get_host()).files["map-position"] =
+        encode_value(state.get_cluster()->id) +
+        encode_value(HistoryPosition{state.find_timeline(revision), revision});
+    EVAC_CO_TRY(co_await erase_disk_records(server));
+    replace_map(std::move(image));
+    while (database.get_revision() <= revision) {
+      EVAC_CO_TRY(co_await commit_change(encode_record(kSequenceKey, get_random().draw_uuid())));
+    }
+    server.start_process();
+    co_await sleep_for(1min);
+    co_return co_await expect_check("map_recovering");
   });
 }
 

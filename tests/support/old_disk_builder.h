@@ -10,11 +10,12 @@ namespace evac::store {
 class OldDiskBuilder {
  public:
   /// Replaces the contents of `disk`.
-  OldDiskBuilder(MemoryDisk& disk, uint32_t format_version, uint32_t extent_blocks)
+  OldDiskBuilder(MemoryDisk& disk, uint32_t format_version, uint32_t extent_blocks,
+                 Uuid cluster_id = kTestClusterId, Uuid uuid = {3, 4})
       : disk_(disk),
         layout_({.format_version = format_version,
-                 .cluster_id = kTestClusterId,
-                 .uuid = {3, 4},
+                 .cluster_id = cluster_id,
+                 .uuid = uuid,
                  .size_bytes = disk.size_bytes,
                  .extent_blocks = extent_blocks,
                  .has_end_copy = format_version > 1}) {

@@ -1,11 +1,24 @@
 #include "simulation/environment/map_database.h"
 
+#include "map/map_keys.h"
+
 namespace evac::simulation {
 namespace {
 
 constexpr Duration kMinimumTimeout = 100ms;
 constexpr Duration kMaximumTimeout = 2s;
 constexpr Duration kMaximumCommitDelay = 5s;
+
+void remove_later_entry_fields(KeyValue& change, uint8_t format_version) {
+  if (format_version >= 3 || !change.value || !parse_page_key(change.key)) return;
+  ExtentPage page = decode_record<ExtentPage>(*change.value).value();
+  for (ExtentEntry& entry : page) {
+    entry.member_changes.clear();
+    for (MemberJoin& join : entry.joins) join.revision = Revision::none;
+    if (format_version == 1) entry.joins.clear();
+  }
+  change = encode_record(change.key, page);
+}
 constexpr Duration kReconnectInterval = 100ms;
 
 Revision increment_revision(Revision revision) {
@@ -153,7 +166,8 @@ Result<Revision> MapDatabase::apply_transaction(const Transaction& transaction) 
     }
   }
   std::vector<KeyValue> changes;
-  for (const KeyValue& change : transaction.changes) {
+  for (KeyValue change : transaction.changes) {
+    remove_later_entry_fields(change, entry_format_version_);
     if (change.value) values_[change.key] = {*change.value, increment_revision(revision_)};
     if (change.value || values_.erase(change.key) != 0) changes.push_back(change);
   }

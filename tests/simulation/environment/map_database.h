@@ -42,6 +42,9 @@ class MapDatabase {
   /// Returns the client of one process on `host`.
   std::unique_ptr<MapStore> create_store(std::string host);
 
+  /// From now on, committed entries lose the fields that a map of `format_version` did not store.
+  /// That yields the histories of migrated data.
+  void set_entry_format(uint8_t format_version) { entry_format_version_ = format_version; }
   void set_conditions(const MapConditions& conditions) { conditions_ = conditions; }
   /// `observer` is called at the instant of every commit.
   void add_observer(MapStore::ChangeVisitor observer) { observers_.push_back(std::move(observer)); }
@@ -59,6 +62,7 @@ class MapDatabase {
   Simulator& simulator_;
   NetworkFabric& fabric_;
   MapConditions conditions_;
+  uint8_t entry_format_version_ = UINT8_MAX;
   Revision revision_{1};
   std::map<std::string, StoredValue> values_;
   std::map<Revision, std::vector<KeyValue>> history_;
