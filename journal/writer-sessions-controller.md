@@ -37,7 +37,7 @@ client has kept its cache. Only a token gives that.
 **Records migrate when they are decoded,** so copies on disks and in backups need no separate step. `last_claim` becomes `generation` + 1,
 the limit of a name that 0.3 printed for a volume without an owner. `last_writer` is the last host cache that has written. A cleanly closed
 attachment has no cache record left, and the age of its last write is unknown; its limit is therefore compared with the last change of
-owners, as in 0.3. A running guest that has not written since it started beside an owner is refused, although 0.3 could admit it.
+owners, as in 0.3. [Guests that have only read](sessions-across-upgrade-and-migration.md) needed a further rule.
 
 ## Lines (counted)
 

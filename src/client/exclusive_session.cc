@@ -70,7 +70,8 @@ Task<Result<SessionResponse>> ExclusiveSession::request_claim(TimePoint deadline
   const ClientContext& context = get_context();
   return call_controller(ClaimVolumeRequest{make_header(state_.get_activation_id()),
                                             {context.instance, context.report_sequence_number},
-                                            state_.get_state() == State::standby},
+                                            state_.get_state() == State::standby,
+                                            state_.get_generation()},
                          deadline);
 }
 

@@ -10,6 +10,7 @@ namespace evac {
 struct OldHostCache {
   static constexpr size_t kPositionalFieldCount = 3;
 
+  /// Its upper half is OldHostCacheHistory::added_count when the export name was printed.
   TokenId id = TokenId::none;
   /// An unfinished writer from this generation on can have changed a block that the host has read.
   Generation uncompared_generation = Generation::none;
@@ -39,7 +40,8 @@ struct Format3Ownership {
   Reserved<std::vector<OldHostCache>> host_caches;
   Reserved<OldHostCacheHistory> host_cache_history;
   ReservedTag challenge_count;
-  ReservedTag unfinished_generation;
+  /// The latest writer that was superseded, or has released the volume after an unanswered write.
+  Reserved<Generation> unfinished_generation;
   ReservedTag earlier_unfinished_generation;
   ReservedTag withdrawn_claims;
 };

@@ -9,18 +9,36 @@ bool has_predecessor(const SessionToken& token, TokenId id) {
   return id != TokenId::none && std::ranges::count(token.predecessors, id) > 0;
 }
 
-bool is_last_writer_token(const SessionState& state, const SessionToken& token) {
-  return token.id != TokenId::none && state.last_writer == token.id &&
-         token.limit > state.outdated_limit;
+/// True if the session `id`, whose cache began at `limit`, has run on the latest owner's host and
+/// has missed no claim.
+bool is_owner_token(const SessionState& state, TokenId id, Generation limit) {
+  return id != TokenId::none && limit > state.outdated_limit &&
+         (id == state.last_writer || std::ranges::count(state.owner_tokens, id) > 0);
 }
 
 /// Two hosts with one export name have two caches.
+bool is_owner_session(const SessionState& state, const SessionIdentity& session) {
+  return is_owner_token(state, session.token.id, session.token.limit) &&
+         state.last_owner == session.client;
+}
+
 bool is_last_writer(const SessionState& state, const SessionIdentity& session) {
-  return is_last_writer_token(state, session.token) && state.last_owner == session.client;
+  return is_owner_session(state, session) && state.last_writer == session.token.id;
+}
+
+/// Returns the predecessor through which `token` inherits the ownership, or TokenId::none.
+TokenId find_owner_predecessor(const SessionState& state, const SessionToken& token) {
+  const auto found = std::ranges::find_if(
+      token.predecessors, [&](TokenId id) { return is_owner_token(state, id, token.limit); });
+  return found != token.predecessors.end() ? *found : TokenId::none;
+}
+
+bool succeeds_owner(const SessionState& state, const SessionToken& token) {
+  return find_owner_predecessor(state, token) != TokenId::none;
 }
 
 bool has_unchanged_history(const SessionState& state, const SessionToken& token) {
-  return state.last_claim == token.limit || has_predecessor(token, state.last_writer);
+  return state.last_claim == token.limit || succeeds_owner(state, token);
 }
 
 /// The transitions of one record at one revision of the map.
@@ -44,6 +62,8 @@ class OwnershipMachine {
     if (is_successor && !is_contended) return {SessionOutcome::standby};
     if (event.observed_generation != volume_.generation) return {SessionOutcome::superseded};
     start_activation(session);
+    // A token that the gateway has just made, as for nbdinfo, belongs to no guest.
+    if (!event.is_new_token && session.token.id != state_.last_writer) record_contender(session);
     return {};
   }
 
@@ -53,13 +73,15 @@ class OwnershipMachine {
     if (!may_own(session, is_succession)) return make_refusal(session);
     if (is_succession) {
       if (has_other_writer(volume_, session)) return make_refusal(session);
+      // The destination can have failed, and another guest can have replaced it.
+      if (event.standby_generation < state_.contender_generation)
+        return {SessionOutcome::superseded};
       start_activation(session);
     }
     if (!is_activated(session)) return {SessionOutcome::superseded};
     if (state_.writer) return {};
     state_.writer = event.writer;
     state_.last_writer = session.token.id;
-    state_.outdated_limit = Generation::none;
     state_.last_owner = volume_.owner = session.client;
     state_.last_writer_activation = session.activation_id;
     state_.challenge = Revision::none;
@@ -116,20 +138,13 @@ class OwnershipMachine {
   }
 
   bool has_eligible_token(const SessionIdentity& session) const {
-    return is_last_writer(state_, session) || has_unchanged_history(state_, session.token);
-  }
-
-  /// True if a predecessor of `token` is the owner's latest writer or activation.
-  bool succeeds_owner(const SessionToken& token) const {
-    return has_predecessor(token, state_.last_writer) ||
-           (state_.activation && state_.activation->client == volume_.owner &&
-            has_predecessor(token, state_.activation->token));
+    return is_owner_session(state_, session) || has_unchanged_history(state_, session.token);
   }
 
   bool may_own(const SessionIdentity& session, bool is_succession) const {
     return has_eligible_token(session) && !is_fenced_client(volume_, session.client) &&
            (!volume_.has_owner() || volume_.owner == session.client ||
-            (is_succession && succeeds_owner(session.token)));
+            (is_succession && succeeds_owner(state_, session.token)));
   }
 
   OwnershipDecision make_refusal(const SessionIdentity& session) const {
@@ -140,7 +155,21 @@ class OwnershipMachine {
     return Generation{std::max(std::to_underlying(generation), std::to_underlying(revision_)) + 1};
   }
 
-  void raise_claim() { state_.last_claim = get_successor(state_.last_claim); }
+  void raise_claim() {
+    state_.last_claim = get_successor(state_.last_claim);
+    state_.outdated_limit = Generation::none;
+    state_.owner_tokens.clear();
+    state_.contender_generation = Generation::none;
+  }
+
+  void record_contender(const SessionIdentity& session) {
+    state_.contender_generation = volume_.generation;
+    if (session.client != state_.last_owner) return;
+    std::vector<TokenId>& tokens = state_.owner_tokens;
+    std::erase(tokens, session.token.id);
+    if (tokens.size() >= kMaximumOwnerTokenCount) tokens.erase(tokens.begin());
+    tokens.push_back(session.token.id);
+  }
 
   /// `can_have_unknown_write` concerns the generation that ends.
   void raise_generation(bool can_have_unknown_write) {
@@ -160,7 +189,10 @@ class OwnershipMachine {
   void start_activation(const SessionIdentity& session) {
     end_activation(state_.writer.has_value());
     state_.activation = {session.activation_id, session.token.id, session.client};
-    if (is_last_writer(state_, session)) state_.last_writer_activation = session.activation_id;
+    if (!is_last_writer(state_, session)) return;
+    // The writer of a migrated record has not crashed, so `owner_tokens` have read beside it.
+    if (state_.last_writer_activation == Uuid()) state_.owner_tokens.clear();
+    state_.last_writer_activation = session.activation_id;
   }
 
   void end_all_sessions(bool can_have_writer) {
@@ -216,14 +248,14 @@ SessionToken make_session_token(const VolumeRecord& volume) {
 SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken& source) {
   SessionToken token{make_session_token(volume).id, source.limit, {source.id}};
   // The guest has not written since its previous migration.
-  if (has_predecessor(source, volume.sessions.last_writer)) {
-    token.predecessors.push_back(volume.sessions.last_writer);
+  if (const TokenId id = find_owner_predecessor(volume.sessions, source); id != TokenId::none) {
+    token.predecessors.push_back(id);
   }
   return token;
 }
 
 bool is_eligible(const VolumeRecord& volume, const SessionToken& token) {
-  return is_last_writer_token(volume.sessions, token) ||
+  return is_owner_token(volume.sessions, token.id, token.limit) ||
          has_unchanged_history(volume.sessions, token);
 }
 

@@ -28,8 +28,8 @@ SessionToken make_session_token(const VolumeRecord& volume);
 /// Returns the token for the destination of one live migration from `source`.
 SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken& source);
 /// True if no other session has claimed `volume`, and no eviction has occurred, since `token`
-/// began. Once false, it stays false. Also applies to shared volumes. For the last writer, the
-/// state machine compares the client's name in addition.
+/// began. Once false, it stays false. Also applies to shared volumes. For the latest owner's
+/// tokens, the state machine compares the client's name in addition.
 bool is_eligible(const VolumeRecord& volume, const SessionToken& token);
 
 /// The sender of an event.
@@ -56,6 +56,7 @@ struct ClaimEvent {
   SessionIdentity session;
   WriterProcess writer;
   bool is_standby = false;
+  Generation standby_generation = Generation::none;
 };
 
 /// See RaiseBarrierRequest.

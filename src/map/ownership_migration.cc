@@ -7,20 +7,54 @@ bool can_have_undecided_reads(const OldHostCache& cache) {
   return cache.has_lost_provisional_reads || cache.provisional_open_id;
 }
 
-/// Sets `last_writer` to the host cache that can have made the last write, if release 0.3 permits
-/// it to write again.
-void migrate_last_writer(VolumeRecord& volume) {
-  SessionState& state = volume.sessions;
-  const std::vector<OldHostCache>& caches = volume.format3.host_caches.stored_value;
-  const TokenId id = volume.format3.host_cache_history.stored_value.writer_id;
-  const auto cache = std::ranges::find(caches, id, &OldHostCache::id);
+/// True if `cache` has written or opened under a writer that has not closed, with stable reads.
+bool shares_open_writer(const VolumeRecord& volume, const OldHostCache& cache) {
+  return volume.format3.former_owner.stored_value.empty() &&
+         cache.uncompared_generation > volume.generation && !can_have_undecided_reads(cache);
+}
+
+/// Orders the ids of host caches by the time at which their export names were printed.
+uint64_t get_earlier_cache_count(TokenId id) { return std::to_underlying(id) >> 32; }
+
+/// Returns the limit up to which the cache that has written last is outdated, or nothing if it is
+/// outdated with any limit.
+std::optional<Generation> find_outdated_limit(const VolumeRecord& volume, TokenId writer_id) {
+  const Format3Ownership& old = volume.format3;
+  const std::vector<OldHostCache>& caches = old.host_caches.stored_value;
+  const Generation owner_change = old.preceding_generation.stored_value;
+  const auto cache = std::ranges::find(caches, writer_id, &OldHostCache::id);
+  if (cache != caches.end() && shares_open_writer(volume, *cache)) return owner_change;
+  // Another program then keeps the ownership.
+  if (volume.has_owner() || writer_id == TokenId::none) return std::nullopt;
   // A clean close has erased the cache's record, but an attachment outlives its process.
-  const bool is_writer =
-      cache == caches.end()
-          ? id != TokenId::none
-          : !can_have_undecided_reads(*cache) && cache->uncompared_generation > volume.generation;
-  state.last_writer = is_writer ? id : kMigratedWriterToken;
-  if (is_writer) state.outdated_limit = volume.format3.preceding_generation.stored_value;
+  if (cache == caches.end()) return owner_change;
+  if (can_have_undecided_reads(*cache)) return std::nullopt;
+  // The record stems from an open after that close, unless it covers a writer since the limit.
+  // Another program has then released the volume.
+  return std::max({owner_change, old.unfinished_generation.stored_value,
+                   Generation{std::to_underlying(cache->uncompared_generation) - 1}});
+}
+
+/// Keeps the host caches eligible that release 0.3 permits to write, unless the record shows that
+/// another program has written after they began; see "Running guests" in docs/upgrading.md.
+void migrate_host_caches(VolumeRecord& volume) {
+  SessionState& state = volume.sessions;
+  const Format3Ownership& old = volume.format3;
+  const TokenId writer_id = old.host_cache_history.stored_value.writer_id;
+  const std::optional<Generation> outdated_limit = find_outdated_limit(volume, writer_id);
+  state.last_writer = outdated_limit ? writer_id : kMigratedWriterToken;
+  state.outdated_limit = outdated_limit.value_or(Generation::none);
+  // A writer that has closed cleanly can have written after the other caches opened.
+  if (writer_id != TokenId::none && !outdated_limit) return;
+  for (const OldHostCache& cache : old.host_caches.stored_value) {
+    const bool follows_writer =
+        writer_id == TokenId::none ||
+        get_earlier_cache_count(cache.id) > get_earlier_cache_count(writer_id);
+    if (follows_writer && shares_open_writer(volume, cache)) {
+      state.owner_tokens.push_back(cache.id);
+      state.outdated_limit = old.preceding_generation.stored_value;
+    }
+  }
 }
 
 /// True if an export name that was printed at the volume's generation can be unable to write.
@@ -50,7 +84,7 @@ void migrate_volume_ownership(VolumeRecord& volume) {
 
   const std::string& former_owner = volume.format3.former_owner.stored_value;
   state.last_owner = volume.has_owner() ? volume.owner : former_owner;
-  if (!state.last_owner.empty()) migrate_last_writer(volume);
+  if (!state.last_owner.empty()) migrate_host_caches(volume);
   // The upgrade has stopped every writer, so the record gets none. One that has not released the
   // volume can have left a write on some replicas, which the next generation fences.
   if (!former_owner.empty()) return;

@@ -17,6 +17,7 @@ inline constexpr Generation kInitialClaim{1};
 /// Identifies the last writer of a migrated record, if that had no token.
 inline constexpr TokenId kMigratedWriterToken{UINT64_MAX};
 inline constexpr size_t kMaximumPredecessorCount = 2;
+inline constexpr size_t kMaximumOwnerTokenCount = 8;
 
 /// Identifies a session, which is one cache of a volume's blocks, across its connections.
 struct SessionToken {
@@ -71,9 +72,15 @@ struct SessionState {
   Revision challenge = Revision::none;
   /// The latest activation of `last_writer`. Only its release ends the ownership.
   Uuid last_writer_activation;
-  /// Of a migrated record: `last_writer` has missed another owner's writes unless its limit exceeds
-  /// this.
+  /// Of a migrated record: `last_writer` or one of `owner_tokens` has missed another session's
+  /// writes unless its limit exceeds this.
   Generation outdated_limit = Generation::none;
+  /// The other tokens that `last_owner` has activated since `last_claim` rose, oldest first. Like
+  /// `last_writer`, each is eligible on that host, and passes the ownership on to its successors.
+  std::vector<TokenId> owner_tokens;
+  /// The generation of the latest activation of an existing token other than `last_writer`. It
+  /// supersedes the standbys that have opened before.
+  Generation contender_generation = Generation::none;
   UnknownFields unknown_fields;
 };
 

@@ -101,6 +101,8 @@ struct ClaimVolumeRequest {
   /// The activation's outcome was standby. One commit then activates, claims and transfers the
   /// ownership.
   bool is_standby = false;
+  /// The volume's generation at the open of a standby.
+  Generation standby_generation = Generation::none;
 };
 
 /// Ends `generation`, in which a write has an unknown outcome, and keeps the activation and its

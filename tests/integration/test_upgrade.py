@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import nbd
 import pytest
@@ -13,6 +14,7 @@ from upgrade_steps import (
     finish_upgrade, get_health_checks, start_processes_except, use_previous_release,
     wait_for_disk_checks,
 )
+from virtual_machine import get_export_name, print_drive_options
 from volume_data import assert_contents, assert_three_copies, create_filled_volume, write_contents
 
 
@@ -49,6 +51,68 @@ def test_previous_release_starts_again_until_finish(start_cluster):
     finish_upgrade(cluster)
     assert_contents(cluster.connect("scans"), contents)
     assert_three_copies(cluster)
+
+
+# A step is an action and a session. The actions print a name, read, write, close, and abandon the
+# connection. Session Z has no token. The session after the colon writes after the upgrade.
+GUEST_HISTORIES = {
+    "pA wA xA pB rB:B": True, "wZ xZ pB rB:B": True, "pA wA cA rA:A": True, "pA wA pB rB:A": True,
+    "pA wA cA wZ xZ:A": False, "pA wA xA wZ cZ:A": False, "pA wA xA pB wB:A": False,
+    "pA wA pB rB wA cA:B": False,
+}
+
+
+def connect_export(cluster, export):
+    handle = nbd.NBD()
+    handle.set_export_name(export)
+    handle.connect_tcp(*cluster.get_process("gateway-0")["address"].rsplit(":", 1))
+    return handle
+
+
+def run_guest_history(cluster, volume, history):
+    """Returns the export name of the writing session, and the connections that are still open."""
+    cluster.create_volume(volume, "1MiB")
+    exports, handles = {"Z": volume}, {}
+    steps, writer = history.split(":")
+    for action, session in steps.split():
+        if action == "p":
+            exports[session] = get_export_name(print_drive_options(cluster, volume))
+            continue
+        if session not in handles:
+            handles[session] = connect_export(cluster, exports[session])
+        if action == "r":
+            handles[session].pread(1, 0)
+        elif action == "w":
+            handles[session].pwrite(session.encode(), 0)
+        else:
+            if action == "c":
+                handles[session].shutdown()
+            del handles[session]
+            # The gateway updates the map after the connection has ended.
+            time.sleep(1)
+    return exports[writer], handles
+
+
+def can_write(handle):
+    try:
+        handle.pwrite(b"n", 0)
+    except nbd.Error as error:
+        assert error.errno == "EPERM"
+        return False
+    return True
+
+
+def test_guest_writes_unless_the_map_shows_a_later_writer(start_cluster):
+    with use_previous_release():
+        cluster = start_cluster(servers=3, racks=3, disks_per_server=1, gateways=1, threads=1)
+        guests = {history: run_guest_history(cluster, f"volume-{index}", history)
+                  for index, history in enumerate(GUEST_HISTORIES)}
+        cluster.stop_all()
+    cluster.start_all()
+    finish_upgrade(cluster)
+    cluster.run("status", "--wait")
+    assert GUEST_HISTORIES == {history: can_write(connect_export(cluster, export))
+                               for history, (export, _) in guests.items()}
 
 
 def test_processes_of_the_previous_release_are_refused(start_cluster):

@@ -142,20 +142,120 @@ TEST_F(GatewayChangeTest, DelayedFirstWriteOfAClosedConnectionRefusesNoSuccessor
   });
 }
 
-TEST_F(GatewayChangeTest, FirstWriteIsRefusedIfADelayedWriteHasChangedARead) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    for (const size_t length : {kBlockSize, size_t{512}}) {
-      for (const bool is_read_again : {false, true}) {
-        Connection former = co_await connect(gateway, "a");
-        EVAC_CO_TRY(co_await former->write(0, make_block(1)));
-        const Connection reconnected = co_await connect(other, "a");
-        EVAC_CO_TRY(co_await reconnected->read(0, length));
-        EVAC_CO_TRY(co_await former->write(0, make_block(kAbandonedValue)));
-        former.reset();
-        if (is_read_again) EVAC_CO_TRY(co_await reconnected->read(512, 512));
-        EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("reconnect"));
-      }
+enum class ReadKind : uint8_t { block, sector, large_range, hole, trimmed_block };
+
+/// A connection reads, and a change of its host's former connection can arrive afterwards.
+class DelayedChangeTest : public GatewayChangeTest, public testing::WithParamInterface<ReadKind> {
+ protected:
+  static constexpr uint64_t kLargeSize = 128 * kMiB;
+
+  DelayedChangeTest() { script_timeout = 10min; }
+
+  /// Writes the volume's initial contents through `writer`.
+  Task<Result<void>> fill_volume(Connection writer) const {
+    return writer->write(GetParam() == ReadKind::hole ? kBlockSize : get_offset(), make_block(1));
+  }
+
+  Task<Result<void>> grow_volume(VolumeClient& gateway) {
+    if (GetParam() != ReadKind::large_range) co_return {};
+    EVAC_CO_TRY(
+        co_await gateway.get_controllers().call(GrowVolumeRequest{extent.volume, kLargeSize}));
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+
+  /// Returns whether `reader` still sees the result of fill_volume.
+  Task<Result<bool>> has_initial_contents(Connection reader) const {
+    if (GetParam() == ReadKind::hole) {
+      co_return EVAC_CO_TRY(co_await reader->get_allocation(0, kExtentSize)).front().is_hole;
     }
+    for (uint64_t offset = 0; offset + 16 * kMiB <= get_offset(); offset += 16 * kMiB) {
+      EVAC_CO_TRY(co_await reader->read(offset, 16 * kMiB));
+    }
+    const size_t length = GetParam() == ReadKind::sector ? 512 : kBlockSize;
+    const auto chunks = EVAC_CO_TRY(co_await reader->read(get_offset(), length));
+    co_return chunks.at(0).get_span().front() == std::byte{1};
+  }
+
+  Task<Result<void>> change_block(Connection former) const {
+    return GetParam() == ReadKind::trimmed_block
+               ? former->write_zeroes(0, kBlockSize)
+               : former->write(get_offset(), make_block(kAbandonedValue));
+  }
+
+ private:
+  uint64_t get_offset() const {
+    return GetParam() == ReadKind::large_range ? kLargeSize - kBlockSize : 0;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, DelayedChangeTest,
+                         testing::Values(ReadKind::block, ReadKind::sector, ReadKind::large_range,
+                                         ReadKind::hole, ReadKind::trimmed_block));
+
+TEST_P(DelayedChangeTest, FirstWriteIsRefusedOnlyIfTheChangeHasArrived) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await grow_volume(gateway));
+    EVAC_CO_TRY(co_await fill_volume(co_await connect(gateway, "a")));
+    for (const bool has_arrived : {false, true}) {
+      Connection former = co_await connect(gateway, "a");
+      const Connection reader = co_await connect(other, "a");
+      EXPECT_TRUE(EVAC_CO_TRY(co_await has_initial_contents(reader)));
+      if (has_arrived) EVAC_CO_TRY(co_await change_block(former));
+      former.reset();
+      const Result<void> result = co_await reader->write(2 * kBlockSize, make_block(2));
+      EXPECT_EQ(result.has_value(), !has_arrived);
+      if (!result) {
+        EXPECT_THAT(result.error().message, HasSubstr("another writer since"));
+      }
+      EXPECT_EQ(EVAC_CO_TRY(co_await has_initial_contents(reader)), !has_arrived);
+    }
+    co_return {};
+  });
+}
+
+TEST_P(DelayedChangeTest, ChangeOfAWriterThatTheOpenHasEndedNeverTakesEffect) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await grow_volume(gateway));
+    const Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await fill_volume(former));
+    // The former writer does not learn of its end.
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link("client", controller.get_host());
+      fabric.block_link(controller.get_host(), "client");
+    }
+    bool has_read = false;
+    std::optional<Result<void>> change_result;
+    const auto change_after_read = [&]() -> Task<void> {
+      while (!has_read) co_await sleep_for(1ms);
+      change_result = co_await change_block(former);
+    };
+    TaskScope delayed_change;
+    delayed_change.spawn(change_after_read());
+    co_return co_await run_remote_gateway([&](VolumeClient& other) -> Task<Result<void>> {
+      const Connection reader = co_await connect(other, "a");
+      EXPECT_TRUE(EVAC_CO_TRY(co_await has_initial_contents(reader)));
+      has_read = true;
+      while (!change_result) co_await sleep_for(100ms);
+      EXPECT_FALSE(*change_result);
+      EVAC_CO_TRY(co_await reader->write(2 * kBlockSize, make_block(2)));
+      EXPECT_TRUE(EVAC_CO_TRY(co_await has_initial_contents(reader)));
+      co_return {};
+    });
+  });
+}
+
+TEST_P(DelayedChangeTest, OpenBesideAConnectedWriterLeavesItWritingAndNeverWrites) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await grow_volume(gateway));
+    Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await fill_volume(former));
+    const Connection reader = co_await connect(other, "a");
+    EXPECT_TRUE(EVAC_CO_TRY(co_await has_initial_contents(reader)));
+    EVAC_CO_TRY(co_await change_block(former));
+    former.reset();
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("another writer since"));
+    EXPECT_FALSE(EVAC_CO_TRY(co_await has_initial_contents(reader)));
     co_return {};
   });
 }
@@ -190,7 +290,7 @@ TEST_F(GatewayChangeTest, DelayedWriteOfAWriterThatStartedAfterTheOpenIsNoticed)
       EXPECT_EQ(co_await read_block(reader), 2);
       EVAC_CO_TRY(co_await failing->write(0, make_block(kAbandonedValue)));
       failing.reset();
-      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
+      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("another writer since"));
     }
     co_return {};
   });
@@ -200,60 +300,13 @@ TEST_F(GatewayChangeTest, CleanCloseOfASiblingExcusesNoDelayedWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     Connection failing = co_await connect(gateway, "a");
     const Connection sibling = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
     const Connection reader = co_await connect(other, "a");
-    EXPECT_EQ(co_await read_block(reader), 1);
+    EXPECT_EQ(co_await read_block(reader), 0);
     EVAC_CO_TRY(co_await failing->write(0, make_block(kAbandonedValue)));
     failing.reset();
     EVAC_CO_TRY(co_await sibling->write(kBlockSize, make_block(2)));
     co_await sibling->close();
-    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
-    co_return {};
-  });
-}
-
-TEST_F(GatewayChangeTest, DelayedWriteIsNoticedAfterManyReads) {
-  static constexpr uint64_t kSize = 128 * kMiB;
-  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await gateway.get_controllers().call(GrowVolumeRequest{extent.volume, kSize}));
-    co_await sleep_for(kStartTime);
-    Connection former = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
-    const Connection reconnected = co_await connect(other, "a");
-    for (uint64_t offset = 0; offset < kSize; offset += 16 * kMiB) {
-      EVAC_CO_TRY(co_await reconnected->read(offset, 16 * kMiB));
-    }
-    EVAC_CO_TRY(co_await former->write(kSize - kBlockSize, make_block(kAbandonedValue)));
-    former.reset();
-    EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("reconnect"));
-    co_return {};
-  });
-}
-
-TEST_F(GatewayChangeTest, FirstWriteIsRefusedIfADelayedWriteHasFilledAReportedHole) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    Connection former = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await former->write(kBlockSize, make_block(1)));
-    const Connection reconnected = co_await connect(other, "a");
-    const auto ranges = EVAC_CO_TRY(co_await reconnected->get_allocation(0, kExtentSize));
-    EXPECT_TRUE(ranges.front().is_hole);
-    EVAC_CO_TRY(co_await former->write(0, make_block(kAbandonedValue)));
-    former.reset();
-    EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("reconnect"));
-    co_return {};
-  });
-}
-
-TEST_F(GatewayChangeTest, DelayedTrimIsNoticedAlthoughTheFirstReadWasOfAHole) {
-  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    Connection former = co_await connect(gateway, "a");
-    const Connection reader = co_await connect(other, "a");
-    EXPECT_EQ(co_await read_block(reader), 0);
-    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
-    EXPECT_EQ(co_await read_block(reader), 1);
-    EVAC_CO_TRY(co_await former->write_zeroes(0, kBlockSize));
-    former.reset();
-    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("another writer since"));
     co_return {};
   });
 }
@@ -271,7 +324,7 @@ TEST_F(GatewayChangeTest, DelayedWriteRefusesNoConnectionThatWasOpenedAfterIt) {
     const Connection successor = co_await connect(other, "a");
     EVAC_CO_TRY(co_await successor->write(kBlockSize, make_block(1)));
     for (const Connection& reader : readers) {
-      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
+      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("another writer since"));
     }
     co_return {};
   });
@@ -331,7 +384,7 @@ TEST_F(GatewayChangeTest, ConnectionThatHasReadBesideAWriterIsRefusedAfterAClean
     EXPECT_EQ(co_await read_block(standby), 1);
     EVAC_CO_TRY(co_await former->write(0, make_block(2)));
     co_await former->close();
-    EXPECT_THAT(co_await get_refusal(standby), HasSubstr("reconnect"));
+    EXPECT_THAT(co_await get_refusal(standby), HasSubstr("another writer since"));
     co_return co_await (co_await connect(other, "a"))->write(0, make_block(3));
   });
 }
@@ -348,7 +401,7 @@ TEST_F(GatewayChangeTest, ChangedBlockRefusesOnlyConnectionsThatWereOpenAtItsRea
     co_await former->close();
     const Connection fresh = co_await connect(other, "a");
     EVAC_CO_TRY(co_await fresh->write(kBlockSize, make_block(3)));
-    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("reconnect"));
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("another writer since"));
     co_return {};
   });
 }

@@ -70,6 +70,76 @@ TEST_F(LiveMigrationTest, GuestMigratesTwiceWithoutAWrite) {
   });
 }
 
+TEST_F(LiveMigrationTest, GuestThatBootedAfterACrashMigratesBeforeItsFirstWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
+    OpenOptions run = make_run_options();
+    EXPECT_EQ(co_await read_block(co_await connect_run(gateway, run)), 1);
+    for (const char* host : {"b", "c", "d"}) {
+      // More writable opens than the record lists tokens, such as those of nbdinfo.
+      for (size_t index = 0; index <= kMaximumOwnerTokenCount; ++index) {
+        co_await (co_await connect(gateway, "a"))->close();
+      }
+      run = make_successor_options(run, host);
+      EXPECT_EQ(co_await read_block(co_await connect_run(other, run)), 1);
+    }
+    EXPECT_EQ(get_record().owner, "a");
+    const Connection destination = co_await connect_run(other, run);
+    co_await (co_await connect(gateway, "a"))->close();
+    EVAC_CO_TRY(co_await destination->write(0, make_block(2)));
+    EXPECT_EQ(get_record().owner, "d");
+    co_return {};
+  });
+}
+
+TEST_F(LiveMigrationTest, GuestOfAnotherHostGainsNoOwnershipByMigrating) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
+    OpenOptions run = make_run_options();
+    run.client.host = "b";
+    EXPECT_EQ(co_await read_block(co_await connect_run(gateway, run)), 1);
+    const Connection destination = co_await connect_run(other, make_successor_options(run, "c"));
+    EXPECT_THAT(co_await get_refusal(destination), HasSubstr("owned by a"));
+    co_return {};
+  });
+}
+
+TEST_F(LiveMigrationTest, GuestThatHasOnlyReadIsRefusedAfterAnotherWriterOfItsHost) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
+    const OpenOptions run = make_run_options();
+    EXPECT_EQ(co_await read_block(co_await connect_run(gateway, run)), 1);
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(2)));
+    for (const OpenOptions& options : {run, make_successor_options(run, "b")}) {
+      EXPECT_THAT(co_await get_refusal(co_await connect_run(other, options)), HasSubstr("refused"));
+    }
+    co_return {};
+  });
+}
+
+TEST_F(LiveMigrationTest, DelayedFirstWriteOfAFailedDestinationRefusesNoLaterGuest) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    for (const bool has_failed : {true, false}) {
+      const OpenOptions source_run = make_run_options();
+      const Connection source = co_await connect_run(gateway, source_run);
+      EVAC_CO_TRY(co_await source->write(0, make_block(1)));
+      const OpenOptions destination_run = make_successor_options(source_run, "b");
+      const Connection destination = co_await connect_run(other, destination_run);
+      co_await source->close();
+      const Connection guest = co_await connect_run(gateway, make_run_options());
+      EXPECT_EQ(co_await read_block(guest), 1);
+      EXPECT_FALSE(co_await destination->write(0, make_block(7)));
+      EXPECT_FALSE(destination->get_connection_status());
+      // A destination that still runs reconnects, and repeats its write.
+      const Connection writer = has_failed ? guest : co_await connect_run(other, destination_run);
+      EXPECT_EQ(co_await read_block(writer), 1);
+      EVAC_CO_TRY(co_await writer->write(0, make_block(2)));
+      co_await writer->close();
+    }
+    co_return {};
+  });
+}
+
 TEST_F(LiveMigrationTest, DestinationIsRefusedAfterAnotherWriter) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const OpenOptions source_run = make_run_options();

@@ -83,11 +83,17 @@ TEST_F(OwnershipMonitorTest, RejectsWriteAfterAFence) {
   EXPECT_FALSE(accepts_write(connection));
 }
 
+TEST_F(OwnershipMonitorTest, RejectsFirstWriteAfterAnotherSessionHasWritten) {
+  Connection& reader = open_session();
+  check_read(reader, 1);
+  EXPECT_TRUE(accepts_write(open_session()));
+  EXPECT_FALSE(accepts_write(reader));
+}
+
 TEST_F(OwnershipMonitorTest, RejectsAlternatingSessionsOfOneHost) {
   Connection& first = open_session();
-  Connection& second = open_session();
   EXPECT_TRUE(accepts_write(first));
-  EXPECT_TRUE(accepts_write(second));
+  EXPECT_TRUE(accepts_write(open_session()));
   EXPECT_FALSE(accepts_write(first));
 }
 
@@ -150,6 +156,34 @@ TEST_F(OwnershipMonitorTest, AcceptsFailedWriteOfTheSourceUntilTheDestinationWri
   EXPECT_TRUE(accepts_write(destination));
   check_read(destination, 2);
   EXPECT_FALSE(accepts_write(destination));
+}
+
+TEST_F(OwnershipMonitorTest, RejectsFailedWriteFromBeforeTheSourcesReconnection) {
+  Connection& former = open_session();
+  add_write(former, 2);
+  connect_cache(former.cache);
+  Connection& destination = connect_cache(former.cache, {TokenId{2}, {}, {TokenId{1}}});
+  check_read(destination, 1);
+  check_read(destination, 2);
+  EXPECT_FALSE(accepts_write(destination));
+}
+
+TEST_F(OwnershipMonitorTest, RejectsFailedWriteOfTheSourceOfAnEarlierMigration) {
+  Connection& first = open_session();
+  add_write(first, 2);
+  EXPECT_TRUE(accepts_write(connect_cache(first.cache, {TokenId{2}, {}, {TokenId{1}}})));
+  Connection& destination = connect_cache(first.cache, {TokenId{3}, {}, {TokenId{2}}});
+  check_read(destination, 99);
+  check_read(destination, 2);
+  EXPECT_FALSE(accepts_write(destination));
+}
+
+TEST_F(OwnershipMonitorTest, AcceptsRefusalOfAMigratedGuestOnlyIfAnotherHostOwnedItsVolume) {
+  for (const std::string boot_host : {"owner", "other"}) {
+    const Connection& destination =
+        connect_cache(open_session(boot_host).cache, {TokenId{2}, {}, {TokenId{1}}}, "destination");
+    EXPECT_EQ(monitor.can_be_refused(destination), boot_host == "other");
+  }
 }
 
 TEST_F(OwnershipMonitorTest, IgnoresReadsOfAClosedConnection) {

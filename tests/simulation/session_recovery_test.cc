@@ -66,5 +66,33 @@ TEST_F(SessionRecoveryTest, RebuiltVolumeIsUnsettledUntilItsSweep) {
   });
 }
 
+TEST_F(SessionRecoveryTest, SweepThatARebuildInterruptsSettlesNoExtent) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_rebalancing_enabled = false}));
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 2)).id;
+    std::vector<Machine*> awaited = list_members({id, 0});
+    std::vector<Machine*> absent = list_members({id, 1});
+    for (Machine* server : list_members({id, 0})) std::erase(absent, server);
+    for (Machine* server : list_members({id, 1})) std::erase(awaited, server);
+    awaited.at(0)->stop_process(StopKind::kill);
+    // The open ends the former writer, and the sweep completes the second extent.
+    EVAC_CO_TRY(co_await create_client()->open_volume("scans"));
+    co_await sleep_for(2 * kStartTime);
+    EXPECT_FALSE(load_map().find_volume(id)->is_settled());
+
+    // The same leader rebuilds the map, after which only the second extent lacks a member.
+    absent.at(0)->stop_process(StopKind::kill);
+    database.restore_image({});
+    co_await sleep_for(kStartTime);
+    co_await start_servers({awaited[0]});
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+    co_await sleep_for(20s);
+    EXPECT_EQ(load_map().find_volume(id)->settled_generation, Generation::none);
+    co_await start_servers({absent[0]});
+    while (!load_map().find_volume(id)->is_settled()) co_await sleep_for(1s);
+    co_return co_await expect_value("scans", 1, 2);
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::session_recovery_test

@@ -1,7 +1,7 @@
 // What a stalled disk answers, and what its expired writes can and cannot do.
 
 #include "server/replica/disk_monitor.h"
-#include "simulation/scripted_extent.h"
+#include "simulation/scripted_takeover.h"
 
 namespace evac::simulation::stalled_disk_test {
 namespace {
@@ -129,6 +129,45 @@ TEST_F(StalledDiskTest, PauseOfTheProcessMakesNoDiskSlow) {
       EXPECT_FALSE(map.find_disk(disk)->is_slow);
     }
     co_return {};
+  });
+}
+
+/// The parameter has one bit for each member that hangs. The first one has the abandoned write.
+class UnsettledStallTest : public ScriptedTakeoverTest, public testing::WithParamInterface<int> {
+ protected:
+  UnsettledStallTest() { script_timeout = 10min; }
+
+  void inject_member_faults(const FaultInjection& faults) {
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if ((GetParam() >> index & 1) != 0)
+        cluster.inject_faults(get_slot(entry.current[index]), faults);
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, UnsettledStallTest, testing::Range(1, 7));
+
+TEST_P(UnsettledStallTest, ReadsAreStableAndWaitOnlyForASecondStalledDisk) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await abandon_write(gateway));
+    co_await sleep_for(kStartTime);
+    inject_member_faults({.hang = Hang{}});
+    const Connection session = co_await connect(other, "a");
+    EXPECT_FALSE(get_record().is_settled());
+    int value = co_await read_block(session);
+    if (std::popcount(static_cast<unsigned>(GetParam())) == 1) {
+      EXPECT_NE(value, -1);
+      co_await expect_reads(session, value);
+    }
+
+    inject_member_faults({.heal = true});
+    if (value == -1) value = co_await read_block(session);
+    EXPECT_THAT(value, testing::AnyOf(kAcknowledgedValue, kAbandonedValue));
+    co_await expect_reads(session, value);
+    while (!get_record().is_settled()) co_await sleep_for(100ms);
+    co_await expect_reads(session, value);
+    co_await expect_reads(co_await connect(gateway, "b", true), value);
+    co_return co_await session->write(0, make_block(2));
   });
 }
 

@@ -181,7 +181,8 @@ Task<Result<SessionResponse>> OwnershipService::claim_volume(const ClaimVolumeRe
   SessionResponse response = EVAC_CO_TRY(co_await commit_event(
       request.header, *peer, [&](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
         client = session.client;
-        return ClaimEvent{std::move(session), request.writer, request.is_standby};
+        return ClaimEvent{std::move(session), request.writer, request.is_standby,
+                          request.standby_generation};
       }));
   const VolumeRecord& volume = response.volume;
   if (response.decision.outcome == SessionOutcome::granted) {

@@ -38,7 +38,11 @@ OwnershipMonitor::Connection& OwnershipMonitor::add_connection(Cache& cache, std
                                                                size_t first_state_index,
                                                                Generation generation) {
   const std::vector<State>& states = states_.at(cache.volume);
-  if (!cache.last_state_index) cache.last_state_index = states.size() - 1;
+  if (!cache.last_state_index) {
+    cache.last_state_index = states.size() - 1;
+    cache.first_open_end = simulator_.get_elapsed();
+    if (token.predecessors.empty()) cache.boot_host = host;
+  }
   while (is_shared(cache.volume) &&
          states[cache.first_state_index].record.generation > generation) {
     --cache.first_state_index;
@@ -46,7 +50,8 @@ OwnershipMonitor::Connection& OwnershipMonitor::add_connection(Cache& cache, std
   const bool is_standby = !token.predecessors.empty() &&
                           states[first_state_index].record.sessions.last_writer != token.id;
   return connections_.emplace_back(connections_.size() + 1, cache, std::move(host),
-                                   std::move(token), first_state_index, is_standby);
+                                   std::move(token), first_state_index, states.size() - 1,
+                                   is_standby);
 }
 
 void OwnershipMonitor::record_fence(VolumeId volume, Generation generation) {
@@ -79,7 +84,10 @@ bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
       if (sessions.writer && (has_claimed || index <= connection.first_state_index)) return false;
       continue;
     }
-    if (sessions.writer || (volume.has_owner() && volume.owner != connection.host)) return true;
+    // A guest that has booted on the owner's host takes the ownership along when it migrates.
+    const bool has_other_owner =
+        volume.has_owner() && volume.owner != connection.host && volume.owner != cache.boot_host;
+    if (sessions.writer || has_other_owner) return true;
     if (index > cache.first_state_index &&
         sessions.last_claim != states[index - 1].record.sessions.last_claim) {
       return true;
@@ -139,7 +147,6 @@ void OwnershipMonitor::check_write(Connection& connection, const Operation& writ
   for (const WriteBan* ban : {&cache.ban, &connection.ban}) {
     if (ban->time < write.start) return report_write(ban->cause);
   }
-  cache.first_write_end = std::min(cache.first_write_end, write.end);
   connection.first_write_end = std::min(connection.first_write_end, write.end);
   ban_other_writers(connection, write);
 }
@@ -150,7 +157,7 @@ void OwnershipMonitor::ban_other_writers(const Connection& writer, const Operati
     if (&other.cache == &writer.cache) {
       if (other.number >= writer.number) continue;
       ban_writes(other.ban, write.end, "a later connection of its session has written");
-    } else if (other.cache.first_write_end < write.start) {
+    } else if (other.cache.first_open_end < write.start) {
       ban_writes(other.cache.ban, write.end, "another session has written");
     }
   }
@@ -186,7 +193,19 @@ bool OwnershipMonitor::is_permitted_change(const Operation& earlier, const Opera
   if (writer.number >= reader.number) return write.end >= earlier.start;
   // Before its claim, the destination of a migration fences no unanswered write of its own guest.
   return reader.is_standby && !earlier.is_write && earlier.start < reader.first_write_end &&
-         (!write.is_successful || write.end >= earlier.start);
+         (!write.is_successful || write.end >= earlier.start) &&
+         is_migration_source(writer, reader);
+}
+
+bool OwnershipMonitor::is_migration_source(const Connection& source,
+                                           const Connection& destination) const {
+  const auto has_fenced_source = [&](const Connection& other) {
+    return other.token.id == source.token.id && !other.is_standby &&
+           other.first_state_index >= source.last_state_index &&
+           other.last_state_index <= destination.first_state_index;
+  };
+  return std::ranges::count(destination.token.predecessors, source.token.id) > 0 &&
+         std::ranges::none_of(connections_ | std::views::drop(source.number), has_fenced_source);
 }
 
 }  // namespace evac::simulation

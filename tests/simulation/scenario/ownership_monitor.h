@@ -12,7 +12,7 @@ namespace evac::simulation {
 /// Checks the clients' successful operations against the rules of writer sessions:
 /// - Only a host that the map has recorded as the owner writes.
 /// - A cache writes no more after `volume fence`, after another cache has written since its own
-///   first write, or after it has seen a block change that none of its writes explains.
+///   first open, or after it has seen a block change that none of its writes explains.
 /// - The last writer that the map records sees no such change.
 /// - A connection writes no more once a later connection of its cache has written.
 class OwnershipMonitor {
@@ -31,7 +31,9 @@ class OwnershipMonitor {
     std::optional<size_t> last_state_index;
     /// The program's connection. The others' results do not reach it. Zero if it has none.
     uint64_t connection_number = 0;
-    Duration first_write_end = Duration::max();
+    Duration first_open_end = Duration::max();
+    /// The host of the first connection, unless that was the destination of a migration.
+    std::string boot_host;
     WriteBan ban;
     /// The successful reads and writes.
     std::map<BlockAddress, std::vector<Operation>> operations;
@@ -43,8 +45,9 @@ class OwnershipMonitor {
     Cache& cache;
     std::string host;
     SessionToken token;
-    /// The index of the volume's state at the start of the open.
+    /// The indices of the volume's states at the start and at the end of the open.
     size_t first_state_index = 0;
+    size_t last_state_index = 0;
     /// The destination of a migration, which had not claimed the volume at the open.
     bool is_standby = false;
     Duration first_write_end = Duration::max();
@@ -88,6 +91,9 @@ class OwnershipMonitor {
                   const std::deque<Operation>& history);
   /// True if `write` may take effect after `earlier`, without outdating the latter's cache.
   bool is_permitted_change(const Operation& earlier, const Operation& write) const;
+  /// True if `destination` succeeds the token of `source`, and no reconnection has fenced `source`
+  /// before the open of `destination`.
+  bool is_migration_source(const Connection& source, const Connection& destination) const;
 
   Simulator& simulator_;
   const MapState& map_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "map/ownership_migration.h"
+#include "runtime/signal.h"
 
 namespace evac::ownership_test {
 namespace {
@@ -133,6 +134,88 @@ TEST_F(OwnershipMachineTest, MigrationKeepsACleanlyClosedWriterUnlessAnotherOwne
   session.token.limit = Generation{31};
   EXPECT_EQ(open_session(session), granted);
   EXPECT_EQ(apply_event(ClaimEvent{session}), granted);
+}
+
+/// Returns the id of an export name that release 0.3 has printed after `earlier_count` caches.
+constexpr TokenId make_cache_id(uint64_t earlier_count) {
+  return TokenId{(earlier_count << 32) + 7};
+}
+
+/// A record of release 0.3 whose generation is 50, and whose host "a" has written last.
+class MigratedCacheTest : public OwnershipMachineTest {
+ protected:
+  static constexpr TokenId kWriter = make_cache_id(1);
+  static constexpr TokenId kSuccessor = make_cache_id(2);
+  static constexpr Generation kShared{51};
+
+  void migrate_record(bool is_released, TokenId writer_id, std::vector<OldHostCache> caches,
+                      Generation unfinished_generation = Generation::none) {
+    volume = {.generation = Generation{50}};
+    (is_released ? volume.format3.former_owner.stored_value : volume.owner) = "a";
+    volume.format3.preceding_generation.stored_value = Generation{10};
+    volume.format3.unfinished_generation.stored_value = unfinished_generation;
+    volume.format3.host_caches.stored_value = std::move(caches);
+    volume.format3.host_cache_history.stored_value.writer_id = writer_id;
+    migrate_volume_ownership(volume);
+  }
+
+  /// Leaves the record unchanged.
+  bool can_write(TokenId id, uint64_t limit, const std::string& client = "a") {
+    const ScopeExit restore_record([&, original = volume] { volume = original; });
+    SessionIdentity session{{id, Generation{limit}}, {}, client};
+    return open_session(session) == granted && apply_event(ClaimEvent{session}) == granted;
+  }
+};
+
+TEST_F(MigratedCacheTest, GuestThatHasOnlyReadSinceACrashWritesOnItsHost) {
+  for (const TokenId writer_id : {kWriter, TokenId::none}) {
+    migrate_record(false, writer_id, {{kWriter, kShared}, {kSuccessor, kShared}});
+    EXPECT_TRUE(can_write(kSuccessor, 50));
+    EXPECT_FALSE(can_write(kSuccessor, 50, "b"));
+    EXPECT_FALSE(can_write(kSuccessor, 10));
+    SessionIdentity destination{{TokenId{1}, Generation{50}, {kSuccessor}}, {}, "b"};
+    EXPECT_EQ(open_session(destination), standby);
+    EXPECT_EQ(apply_event(ClaimEvent{destination, {}, true}), granted);
+    apply_event(ReleaseEvent{destination});
+    EXPECT_FALSE(can_write(kSuccessor, 50));
+    EXPECT_FALSE(can_write(kWriter, 20));
+  }
+}
+
+TEST_F(MigratedCacheTest, GuestIsRefusedIfTheWriterCanHaveWrittenBesideIt) {
+  // The writer has closed cleanly, was printed later, or used another gateway.
+  migrate_record(false, kWriter, {{kSuccessor, kShared}});
+  EXPECT_FALSE(can_write(kSuccessor, 50));
+  migrate_record(false, kSuccessor, {{kWriter, kShared}, {kSuccessor, kShared}});
+  EXPECT_FALSE(can_write(kWriter, 20));
+  migrate_record(false, kWriter, {{kWriter, kShared}, {kSuccessor, Generation{1}}});
+  EXPECT_FALSE(can_write(kSuccessor, 50));
+
+  migrate_record(false, kWriter, {{kWriter, kShared}, {kSuccessor, kShared}});
+  SessionIdentity writer{{kWriter, Generation{20}}, {}, "a"};
+  EXPECT_EQ(open_session(writer), granted);
+  EXPECT_FALSE(can_write(kSuccessor, 50));
+}
+
+TEST_F(MigratedCacheTest, WriterThatHasReopenedAfterItsCleanCloseWrites) {
+  migrate_record(true, kWriter, {{kWriter, Generation{16}}}, Generation{15});
+  EXPECT_TRUE(can_write(kWriter, 20));
+}
+
+TEST_F(MigratedCacheTest, WriterIsRefusedAfterAProgramWithoutAToken) {
+  // That program has followed a clean close, and is the owner.
+  migrate_record(false, kWriter, {});
+  EXPECT_FALSE(can_write(kWriter, 20));
+  migrate_record(false, kWriter, {{kWriter, Generation{1}}});
+  EXPECT_FALSE(can_write(kWriter, 20));
+  // It has followed a lost connection, through the same gateway or another one, and has closed.
+  migrate_record(true, kWriter, {{kWriter, kShared}});
+  EXPECT_FALSE(can_write(kWriter, 20));
+  migrate_record(true, kWriter, {{kWriter, Generation{31}}}, Generation{30});
+  EXPECT_FALSE(can_write(kWriter, 20));
+  // It has followed the reopening, and has left an unanswered write.
+  migrate_record(true, kWriter, {{kWriter, Generation{1}}}, Generation{50});
+  EXPECT_FALSE(can_write(kWriter, 20));
 }
 
 TEST_F(OwnershipMachineTest, MigrationLetsTheLastOwnerResumeADeviceWithoutAToken) {
