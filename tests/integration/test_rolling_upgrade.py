@@ -29,4 +29,4 @@ def test_wait_names_the_process_that_has_not_returned(cluster):
         expected = process["address"] if name == "controller-1" else "storage-1 is offline"
         assert expected in result.stderr
         cluster.start_process(name)
-        assert "Health          ok" in cluster.run("status", "--wait").stdout
+        assert cluster.run("status", "--wait").stdout.split()[:2] == ["Health", "ok"]
