@@ -60,6 +60,7 @@ With the log switched off, 400 of its seeds had no timeout, which showed that th
 | The same | The destager shared the copies' flush, which keeps 300 ms from the previous one. A disk at its limit got one round in that time. | Its own flush when writers wait: 1 of 400 |
 | Under overload, the rings of a server stalled one after another | The ring queued behind all overdue reads, and shared a fairness account with urgent destaging. Each stall sent writes to the direct path, which added load. | The ring yields to one client at a time. |
 | Writes waited 2 s beside a dead disk | Its frames were relocated only at an age of 2.5 s, and a small ring laps sooner. | A full ring relocates at once. A disk gets at most a third of a small ring. |
+| With two disks a server at 1.5 times the load, writes were slower than direct ones | The log took half of a disk, and destaging still one seek a block. | Spill zones: a mean of 31 ms instead of 165 on disks of 32 GiB (simulated). Small servers also yield more. |
 | Spin showed false errors in four safe searches | A `hidden` index variable outside a `d_step` corrupted the backtracking. | The model, not the design |
 
 Evicting a hung disk's frames would be simpler than relocating them. But an overloaded disk looks the same, and its acknowledged writes would then not be durable.
@@ -73,5 +74,7 @@ is unreadable in the scan and readable later.
 - A server that crashes and loses a host has all its bound disks salvaged. Swapping disks between two crashed servers can so leave an extent
   waiting for `accept-salvage`; two seeds did that. A clean stop avoids it.
 - A disk that dies while bound keeps its rings read-only for 5 minutes after the next restart. Other rings serve meanwhile.
+- Once its spill zone is full, a busy server of two disks is slower than with direct writes. On disks of 2 GiB at 1.5 times the load, the simulated mean is
+  220 to 310 ms against 165, and with four disks 90 to 120 against 180. Yielding to 2, 4 or 6 requests differed by less than the noise of one seed.
 - Rings are verified at each opening, and not by the scrubber.
 - The cluster simulation has only hard-disk rings. Flash rings are covered by the engine's crash tests and on real processes.

@@ -35,7 +35,9 @@ class DiskStore final : public BlockStore {
   MonitoredDevice& get_device() override { return *device_; }
   StoreUsage get_usage() const override {
     StoreUsage usage = metadata_.get_space().get_usage();
-    usage.used_bytes = get_catalog().get_data_block_count() * kBlockSize;
+    usage.used_bytes =
+        get_catalog().get_data_block_count(metadata_.get_journal().get_durable_position()) *
+        kBlockSize;
     usage.is_index_filling = get_trim_pressure() == TrimPressure::index_space;
     return usage;
   }

@@ -335,7 +335,7 @@ void IoScheduler::enqueue_stream(IoStream& stream) {
   stream.enqueue_time_ = now;
   if (stream.kind_ == IoKind::log) {
     queued_log_ = &stream;
-    is_log_yielding_ = is_continuing;
+    remaining_yield_count_ = is_continuing ? log_yield_count_ : 0;
   }
   if (stream.kind_ == IoKind::journal_commit && !stream.end_offset_) {
     // The commits of a busy disk stay a handicap apart.
@@ -397,10 +397,11 @@ IoStream* IoScheduler::select_stream() {
   // A hard disk would seek between a background stream and the clients, whatever its queue depth.
   if (is_rotational() && (granted_background_count_ > 0 || is_log_granted_)) return nullptr;
   if (queued_log_ != nullptr) {
-    // All disks of the server wait for the ring, so it yields to one client at a time.
-    IoStream* client =
-        std::exchange(is_log_yielding_, false) ? select_client_stream(false).stream : nullptr;
-    return client != nullptr ? client : queued_log_;
+    // All disks of the server wait for the ring, so it yields only briefly.
+    IoStream* client = remaining_yield_count_ > 0 ? select_client_stream(false).stream : nullptr;
+    if (client == nullptr) return queued_log_;
+    --remaining_yield_count_;
+    return client;
   }
   const auto is_waiting = [](const Queue& queue) { return !queue.streams.empty(); };
   auto* const highest = std::ranges::find_if(queues_, is_waiting);

@@ -85,6 +85,8 @@ class IoScheduler {
   /// is the same before it starts and after a following flush.
   uint64_t get_cache_epoch() const { return cache_epoch_; }
   void set_latency_ratio(double latency_ratio) { latency_ratio_ = latency_ratio; }
+  /// Sets how many requests of clients a ring lets pass once one of them is overdue.
+  void set_log_yield_count(uint32_t count) { log_yield_count_ = count; }
   StoreStatistics get_statistics() const;
   /// Adds `count`, which can be negative, to the client writes that wait for a journal commit.
   void add_commit_waiters(int32_t count);
@@ -176,7 +178,9 @@ class IoScheduler {
   /// The start of the latest request to a ring of the write log.
   TimePoint log_request_time_;
   IoStream* queued_log_ = nullptr;
-  bool is_log_yielding_ = false;
+  /// The clients that may precede it, now and after each of its requests.
+  uint32_t remaining_yield_count_ = 0;
+  uint32_t log_yield_count_ = 1;
   bool is_log_granted_ = false;
   ClientQueue<IoStream> clients_;
   std::array<Queue, kQueueCount> queues_;

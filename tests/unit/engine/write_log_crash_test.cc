@@ -179,6 +179,10 @@ class CrashRun {
       expected.digest += store::hash_block(block.index, block.version);
       expected.data_block_count += block.state == BlockState::data ? 1 : 0;
     }
+    uint64_t used_bytes = 0;
+    for (const ExtentId other : store.list_extents())
+      used_bytes += store.get_summary(other).data_block_count * kBlockSize;
+    EXPECT_EQ(store.get_usage().used_bytes, used_bytes);
     EXPECT_EQ(store.get_summary(extent).digest, expected.digest);
     EXPECT_EQ(store.get_summary(extent).data_block_count, expected.data_block_count);
     for (uint32_t index = 0; index < kBlockCount; ++index) {

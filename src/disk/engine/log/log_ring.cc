@@ -14,6 +14,9 @@ constexpr Duration kRingMonitorInterval = 50ms;
 constexpr Duration kRingRetryInterval = 100ms;
 /// A hard disk waits this long for another frame before it seeks away from its ring.
 constexpr Duration kRingLingerTime = 8ms;
+/// Divided by the server's disks, the requests that a busy host serves between two of its ring. A
+/// server with few disks cannot spare half of one, and so gets larger requests with a longer wait.
+constexpr size_t kYieldBudget = 8;
 constexpr int64_t kRestTimeFactor = 10;
 
 }  // namespace
@@ -210,6 +213,8 @@ Task<void> LogRing::run_monitor() {
     }
     erase_unneeded_streams();
     publish_fill_level();
+    scheduler_.set_log_yield_count(
+        static_cast<uint32_t>(std::max<size_t>(kYieldBudget / log_.count_rings(), 1)));
     if (has_work()) changed_.notify_all();
   }
 }

@@ -24,10 +24,13 @@ void LoggedWrites::acknowledge_frame(Frame& frame) {
   frame.state = FrameState::logged;
   frame.is_acknowledged = true;
   const Frame*& latest = latest_frames_[frame.get_key()];
-  if (latest == nullptr || latest->block.version <= frame.block.version) latest = &frame;
+  if (latest != nullptr && latest->block.version > frame.block.version) return;
+  added_block_count_ += count_added_blocks(&frame) - count_added_blocks(latest);
+  latest = &frame;
 }
 
 bool LoggedWrites::drop_frames(ExtentId extent) {
+  counted_state_.reset();
   bool has_frame = false;
   for (Frame& frame : frames_) {
     if (frame.extent != extent) continue;
@@ -43,6 +46,7 @@ void LoggedWrites::release_first_frame() {
   EVAC_CHECK(frame.state == FrameState::resolved);
   const auto latest = latest_frames_.find(frame.get_key());
   if (latest != latest_frames_.end() && latest->second == &frame) latest_frames_.erase(latest);
+  counted_state_.reset();
   frames_.pop_front();
   ++first_number_;
 }
@@ -156,14 +160,18 @@ std::vector<uint32_t> LoggedWrites::overlay_rows(std::vector<BlockInfo>& rows, E
   return indices;
 }
 
-uint64_t LoggedWrites::get_data_block_count() const {
-  uint64_t count = index_.get_data_block_count();
-  for (const auto& [key, frame] : latest_frames_) {
-    if (!is_newer(*frame)) continue;
-    if (!frame->block.data.empty()) ++count;
-    if (index_.get_entry(key).has_data()) --count;
+int64_t LoggedWrites::count_added_blocks(const Frame* frame) const {
+  if (frame == nullptr || !is_newer(*frame)) return 0;
+  return (frame->block.data.empty() ? 0 : 1) -
+         (index_.get_entry(frame->get_key()).has_data() ? 1 : 0);
+}
+
+uint64_t LoggedWrites::get_data_block_count(uint64_t index_state) const {
+  if (std::exchange(counted_state_, index_state) != index_state) {
+    added_block_count_ = 0;
+    for (const auto& [key, frame] : latest_frames_) added_block_count_ += count_added_blocks(frame);
   }
-  return count;
+  return index_.get_data_block_count() + added_block_count_;
 }
 
 }  // namespace evac::store

@@ -67,7 +67,8 @@ class LoggedWrites {
   BlockInfo get_block_info(BlockKey key) const;
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
   RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
-  uint64_t get_data_block_count() const;
+  /// `index_state` is any value that changes with each commit.
+  uint64_t get_data_block_count(uint64_t index_state) const;
 
  private:
   /// Replaces or adds the rows of the visible frames among `count` blocks from `first_index`.
@@ -75,12 +76,17 @@ class LoggedWrites {
   std::vector<uint32_t> overlay_rows(std::vector<BlockInfo>& rows, ExtentId extent,
                                      uint32_t first_index, uint32_t count) const;
   bool is_newer(const Frame& frame) const;
+  /// Returns what `frame`, which may be null, adds to the data blocks of the index.
+  int64_t count_added_blocks(const Frame* frame) const;
 
   const BlockIndex& index_;
   uint64_t first_number_;
   std::deque<Frame> frames_;
   /// The acknowledged frame with the highest version of each block.
   std::map<BlockKey, const Frame*> latest_frames_;
+  /// The sum of count_added_blocks for those, and the `index_state` for which it is valid.
+  mutable int64_t added_block_count_ = 0;
+  mutable std::optional<uint64_t> counted_state_;
 };
 
 }  // namespace evac::store

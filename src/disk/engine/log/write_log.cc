@@ -42,6 +42,11 @@ std::shared_ptr<store::RingHandle> WriteLog::find_ring(Uuid host) const {
   return found != rings_.end() ? *found : nullptr;
 }
 
+size_t WriteLog::count_rings() const {
+  const std::scoped_lock lock(mutex_);
+  return rings_.size();
+}
+
 store::RingList WriteLog::select_rings(bool needs_encryption) {
   if (is_stopping_) return {};
   const auto is_permitted = [&](const auto& ring) {

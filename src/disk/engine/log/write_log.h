@@ -107,6 +107,7 @@ class WriteLog {
   void add_ring(std::shared_ptr<store::RingHandle> ring);
   void remove_ring(const store::RingHandle& ring);
   std::shared_ptr<store::RingHandle> find_ring(Uuid host) const;
+  size_t count_rings() const;
   /// Returns the rings to which a writing disk binds, in the order of preference for a frame.
   store::RingList select_rings(bool needs_encryption);
 
