@@ -68,12 +68,21 @@ Evicting a hung disk's frames would be simpler than relocating them. But an over
 The model has no counterexample for the jump of two laps at a restart, because the repair of headers covers it. The jump stays for a header that
 is unreadable in the scan and readable later.
 
+## Intact rings that counted as lost
+
+A tester lost acknowledged writes on real processes without any damaged medium, in two ways. After a crash of all servers, the flash devices appeared late:
+a missing path was never tried again, and after 30 s each disk committed its unbinding, so that no restart could replay the ring. Or a controller answered only some threads of a
+server, and the 30 s ran while the host's thread was still waiting for it. In a third case the data disks were late, and the ring gave up their frames after 5 minutes. Each time only `accept-salvage` was left. The model has no time, and the simulation had a timeout of an hour.
+
+A ring now never gives up a frame of a disk that is not removed. A missing path is tried for a minute, no timeout runs while a thread waits for a controller or key, and a salvaged disk keeps the binding of a missing ring. It replays
+that ring only at an opening, because a verified replica must not gain a write that no fence has waited for. The retained binding is not in the Spin model.
+
 ## Costs and limits
 
 - `src/disk/engine/log` has about 2,000 lines. The direct path stays, for SSDs, copies and long runs.
 - A server that crashes and loses a host has all its bound disks salvaged. Swapping disks between two crashed servers can so leave an extent
   waiting for `accept-salvage`; two seeds did that. A clean stop avoids it.
-- A disk that dies while bound keeps its rings read-only for 5 minutes after the next restart. Other rings serve meanwhile.
+- A disk that dies while bound keeps its rings read-only from the next restart until it is removed. Other rings serve meanwhile.
 - Once its spill zone is full, a busy server of two disks is slower than with direct writes. On disks of 2 GiB at 1.5 times the load, the simulated mean is
   220 to 310 ms against 165, and with four disks 90 to 120 against 180. Yielding to 2, 4 or 6 requests differed by less than the noise of one seed.
 - Rings are verified at each opening, and not by the scrubber.

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kFirstDelay = 1s;
 constexpr Duration kMaximumDelay = 1h;
+/// Exceeds the time for which the other disks wait for a missing host of the write log.
+constexpr Duration kAppearanceTimeout = 1min;
 
 }  // namespace
 
@@ -14,6 +16,11 @@ Task<bool> recheck_absent_disk(ServerContext& context, DiskSpecification specifi
     return record.path != specification.path || context.survey.has_found_disk(record.uuid);
   });
   specification.size_bytes = 0;
+  for (const TimePoint deadline = get_now() + kAppearanceTimeout; !records.empty();) {
+    const auto device = co_await context.open_device(specification);
+    if (device || device.error().code != ErrorCode::not_found || get_now() >= deadline) break;
+    co_await sleep_for(kFirstDelay);
+  }
   for (Duration delay = kFirstDelay; !records.empty() && delay < kMaximumDelay; delay *= 2) {
     co_await sleep_for(delay);
     const auto device = co_await context.open_device(specification);

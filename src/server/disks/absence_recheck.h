@@ -7,7 +7,7 @@ namespace evac {
 
 /// A device can briefly return zeros or garbage. If the disk that `records` have at the path of
 /// `specification` was found nowhere, reads the superblock there again at doubling intervals, for
-/// about an hour. Returns true once it is that disk's.
+/// about an hour. A missing path gets a minute to appear. Returns true once it is that disk's.
 Task<bool> recheck_absent_disk(ServerContext& context, DiskSpecification specification,
                                std::vector<DiskRecord> records);
 

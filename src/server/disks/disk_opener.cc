@@ -109,6 +109,12 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
                                                                 bool is_added) {
   const std::string& path = specification.path;
   IdentifiedDevice disk = EVAC_CO_TRY(co_await survey_path(specification));
+  int32_t unlocking_count = disk.superblock ? 1 : 0;
+  context_.survey.add_unlocking_disks(unlocking_count);
+  const auto end_unlocking = [&] {
+    context_.survey.add_unlocking_disks(-std::exchange(unlocking_count, 0));
+  };
+  const ScopeExit end_on_error(end_unlocking);
   while (!is_name_verified_) co_await name_verified_.wait();
   bool is_relocated = false;
   if (disk.superblock) {
@@ -136,6 +142,7 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
   options.write_log = context_.write_log;
   if (disk.superblock->is_encrypted())
     options.disk_key = EVAC_CO_TRY(co_await keys_.unlock_disk(*disk.superblock));
+  end_unlocking();
   auto store = EVAC_CO_TRY(co_await context_.open_store(path, std::move(disk.device), options));
   // The device can be an outdated copy, so its blocks prove nothing until a peer confirms them.
   if (is_relocated) {

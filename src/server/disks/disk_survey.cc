@@ -51,8 +51,14 @@ bool DiskSurvey::has_found_disk(Uuid disk) const {
                              [&](const auto& element) { return element.second == disk; });
 }
 
-Duration DiskSurvey::get_ring_timeout(Uuid host) const {
+void DiskSurvey::add_unlocking_disks(int32_t count) {
   const std::scoped_lock lock(mutex_);
+  unlocking_count_ += count;
+}
+
+std::optional<Duration> DiskSurvey::get_ring_timeout(Uuid host) const {
+  const std::scoped_lock lock(mutex_);
+  if (started_shards_.size() < shard_count_ || unlocking_count_ > 0) return std::nullopt;
   const bool is_opening = std::ranges::any_of(contents_, [&](const auto& element) {
     return element.second == host && !closed_paths_.contains(element.first);
   });

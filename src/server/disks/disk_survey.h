@@ -31,7 +31,11 @@ class DiskSurvey {
 
   bool has_found_disk(Uuid disk) const;
   /// Returns how long an opening disk waits for the ring of `host`, before that counts as lost.
-  Duration get_ring_timeout(Uuid host) const;
+  /// Returns nothing while a shard or a disk waits for a controller or a key.
+  std::optional<Duration> get_ring_timeout(Uuid host) const;
+  /// Adds `count`, which can be negative, to the identified disks whose stores cannot be opened
+  /// yet.
+  void add_unlocking_disks(int32_t count);
   /// False if every path has been read, and none but `excluded_path` holds `disk`.
   bool may_hold_disk(Uuid disk, const std::string& excluded_path) const;
   /// Returns the path at which the server uses `disk`, which is `path` if it is the first to ask.
@@ -56,6 +60,7 @@ class DiskSurvey {
   const uint32_t shard_count_;
   mutable std::mutex mutex_;
   std::set<uint32_t> started_shards_;
+  int32_t unlocking_count_ = 0;
   std::set<std::string> untried_paths_;
   std::set<std::string> unknown_paths_;
   std::map<std::string, std::optional<Uuid>> contents_;

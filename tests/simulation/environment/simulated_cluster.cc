@@ -101,9 +101,9 @@ Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) 
     // A hang of a host can outlast any timeout, and is no loss of data.
     log_options->get_ring_timeout = [&](Uuid host) {
       const DiskSurvey& survey = context.survey;
-      return survey.has_found_disk(host) || !survey.may_hold_disk(host, "")
-                 ? survey.get_ring_timeout(host) / 10
-                 : 1h;
+      return survey.get_ring_timeout(host).transform([&](Duration timeout) -> Duration {
+        return survey.has_found_disk(host) || !survey.may_hold_disk(host, "") ? timeout / 10 : 1h;
+      });
     };
     context.write_log = write_logs_[index] = &write_log.emplace(*log_options);
   }

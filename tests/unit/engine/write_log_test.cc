@@ -136,6 +136,45 @@ TEST_F(WriteLogTest, LostFlashMakesOnlyBoundDisksSalvagedAndKeepsDestagedBlocks)
   EXPECT_FALSE(disks[1].store->is_salvaged());
 }
 
+TEST_F(WriteLogTest, LateFlashIsReplayedAtNextOpeningUnlessAnExtentWasDropped) {
+  for (const bool is_dropped : {false, true}) {
+    bind_disk(0);
+    log_write(make_data_block(0, is_dropped ? 6 : 5));
+    disks[kFlash].is_absent = true;
+    restart();
+    ASSERT_TRUE(get_store().is_salvaged());
+    if (is_dropped) get_store().drop_extent(make_extent(0));
+    disks[kFlash].is_absent = false;
+    runtime.run(open_disk(disks[kFlash]));
+    runtime.run_for(2 * options.replay_timeout);
+    restart();
+    EXPECT_EQ(get_info(0).version.minor, is_dropped ? 0 : 5);
+  }
+}
+
+TEST_F(WriteLogTest, RingKeepsFramesOfAbsentDiskAcrossRestarts) {
+  log_write(make_data_block(0, 5));
+  disks[0].is_absent = true;
+  restart();
+  runtime.run_for(3 * options.replay_timeout);
+  disks[0].is_absent = false;
+  restart();
+  expect_block(0, 5);
+}
+
+TEST_F(WriteLogTest, NoRingIsLostWhileTheServerWaitsForAController) {
+  log_write(make_data_block(0, 5));
+  options.get_ring_timeout = [end_time = get_now() + 10min](Uuid /*host*/) {
+    return get_now() < end_time ? std::nullopt : std::optional<Duration>(20s);
+  };
+  disks[kFlash].is_absent = true;
+  start_restart();
+  runtime.run_for(10min + 10s);
+  runtime.run(open_disk(disks[kFlash]));
+  runtime.run(openings.join());
+  expect_block(0, 5);
+}
+
 TEST_F(WriteLogTest, RolledBackFlashEndsContinuity) {
   store::CommitPosition position;
   get_store().set_commit_observer([&](const store::CommitPosition& latest) { position = latest; });

@@ -48,21 +48,27 @@ Task<Result<void>> DiskLog::replay_frames() {
     for (LoggedBlock& logged : replayed.blocks) {
       frames.emplace_back(std::move(logged), FrameState::logged);
     }
-    const Result<void> destaged = co_await destager_.destage_frames(frames);
-    const Result<uint64_t> result =
-        destaged ? co_await bindings_.commit_positions(writes_) : std::unexpected(destaged.error());
+    Result<void> result = co_await destager_.destage_frames(frames);
+    if (result) result = co_await bindings_.end_replay(std::move(replayed.missing_bindings));
     if (!result) {
       co_return make_error(
           metadata_.get_journal().has_failed() ? ErrorCode::io_error : ErrorCode::unavailable,
           "cannot replay the write log: {}", result.error().message);
     }
-    bindings_.publish_streams();
+    if (bindings_.has_missing_ring()) tasks_.spawn(keep_missing_rings());
   }
   if (is_enabled_) {
     tasks_.spawn(run_bindings());
     tasks_.spawn(run_destaging());
   }
   co_return {};
+}
+
+Task<void> DiskLog::keep_missing_rings() {
+  while (metadata_.get_records().list_records().contains(kSalvagedKey)) {
+    co_await sleep_for(kLogPollInterval);
+  }
+  bindings_.abandon_missing_rings();
 }
 
 LogStatistics DiskLog::get_statistics() const {
@@ -327,6 +333,7 @@ bool DiskLog::has_incomplete_write(ExtentId extent, Version highest_version,
 }
 
 Task<Result<void>> DiskLog::run_after_frames(Scope scope, Task<Result<void>> operation) {
+  bindings_.abandon_missing_rings();
   co_return co_await run_after_release(scope, find_end_number(scope), std::move(operation));
 }
 
@@ -373,6 +380,8 @@ Task<Result<void>> DiskLog::wait_for_release(uint64_t end_number) {
 }
 
 uint64_t DiskLog::drop_frames(ExtentId extent) {
+  if (bindings_.has_missing_ring() && metadata_.has_records(extent))
+    bindings_.abandon_missing_rings();
   for (Barrier& barrier : barriers_) barrier.is_dropped |= barrier.scope.extent == extent;
   if (!writes_.drop_frames(extent)) return 0;
   has_unreleased_frame_ = true;

@@ -23,6 +23,23 @@ LogBindings::~LogBindings() {
   if (log_ != nullptr) log_->erase_streams(layout_.uuid);
 }
 
+Task<Result<void>> LogBindings::end_replay(std::vector<LogBinding> missing) {
+  has_missing_ring_ = !missing.empty();
+  std::vector<uint64_t> streams;
+  std::ranges::transform(missing, std::back_inserter(streams), &LogBinding::stream);
+  EVAC_CO_TRY(co_await metadata_.get_journal().commit(
+      metadata_.append_log_position({std::move(missing), get_first_frame()})));
+  if (log_ != nullptr) log_->set_streams(layout_.uuid, std::move(streams));
+  co_return {};
+}
+
+void LogBindings::abandon_missing_rings() {
+  if (!std::exchange(has_missing_ring_, false)) return;
+  append_position(get_first_frame());
+  metadata_.get_journal().request_commit();
+  publish_streams();
+}
+
 LogBindings::Binding* LogBindings::find_binding(uint64_t stream) {
   const auto found = std::ranges::find(bindings_, stream, &Binding::stream);
   return found != bindings_.end() ? &*found : nullptr;
@@ -46,6 +63,7 @@ LogBindings::Binding* LogBindings::select_binding() {
 }
 
 void LogBindings::update_bindings(bool is_writing) {
+  if (has_missing_ring_) return;
   const RingList rings = is_writing ? log_->select_rings(layout_.is_encrypted()) : RingList();
   JournalWriter& journal = metadata_.get_journal();
   const auto is_selected = [&](const Binding& binding) {

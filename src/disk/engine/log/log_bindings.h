@@ -40,6 +40,12 @@ class LogBindings {
   LogBindings(const LogBindings&) = delete;
   ~LogBindings();
 
+  /// Commits a position with only `missing`, and keeps those streams needed.
+  Task<Result<void>> end_replay(std::vector<LogBinding> missing);
+  bool has_missing_ring() const { return has_missing_ring_; }
+  /// Appends a position without the missing rings, so that no opening replays them.
+  void abandon_missing_rings();
+
   size_t get_count() const { return bindings_.size(); }
   Binding* find_binding(uint64_t stream);
   /// Returns the binding for the next frames, or null.
@@ -69,6 +75,8 @@ class LogBindings {
   /// Null if the store has no write log.
   WriteLog* log_;
   std::list<Binding> bindings_;
+  /// While it is set, the disk binds to no ring.
+  bool has_missing_ring_ = false;
   TaskScope tasks_;
 };
 

@@ -8,28 +8,34 @@ namespace {
 
 constexpr Duration kRingPollInterval = 20ms;
 
-Task<RecoveredStream> fetch_stream(LogBinding binding, WriteLog& log, TimePoint start_time) {
+/// Returns nothing if the ring does not appear.
+Task<std::optional<RecoveredStream>> fetch_stream(LogBinding binding, WriteLog& log,
+                                                  TimePoint& start_time) {
   for (;; co_await sleep_for(kRingPollInterval)) {
+    const std::optional<Duration> timeout = log.get_options().get_ring_timeout(binding.host);
+    if (!timeout) start_time = get_now();
     const Duration remaining_time =
-        start_time + log.get_options().get_ring_timeout(binding.host) - get_now();
+        timeout ? start_time + *timeout - get_now() : log.get_options().replay_timeout;
     if (const std::shared_ptr<RingHandle> ring = log.find_ring(binding.host)) {
       Result<RecoveredStream> stream = co_await run_with_timeout(
           std::max(remaining_time, log.get_options().full_timeout),
           ring->call_method<RecoveredStream>(&LogRing::fetch_stream, binding.stream));
       if (stream) co_return std::move(*stream);
     }
-    if (remaining_time <= 0s) co_return {.is_lost = true};
+    if (remaining_time <= 0s) co_return std::nullopt;
   }
 }
 
 }  // namespace
 
 Task<ReplayedFrames> fetch_logged_frames(LogState state, WriteLog* log) {
-  const TimePoint start_time = get_now();
+  TimePoint start_time = get_now();
   ReplayedFrames frames;
   for (const LogBinding& binding : state.position.bindings) {
-    RecoveredStream stream{.is_lost = true};
-    if (log != nullptr) stream = co_await fetch_stream(binding, *log, start_time);
+    std::optional<RecoveredStream> fetched;
+    if (log != nullptr) fetched = co_await fetch_stream(binding, *log, start_time);
+    if (!fetched) frames.missing_bindings.push_back(binding);
+    RecoveredStream stream = std::move(fetched).value_or(RecoveredStream{.is_lost = true});
     if (stream.is_lost) {
       log_message(LogLevel::error, "a ring of the write log is lost: host_uuid={}", binding.host);
     }

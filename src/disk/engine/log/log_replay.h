@@ -14,6 +14,8 @@ struct ReplayedFrames {
   std::vector<StreamPosition> positions;
   /// Acknowledged frames can be missing.
   bool has_lost_ring = false;
+  /// Those of the lost rings that can still appear.
+  std::vector<LogBinding> missing_bindings;
 };
 
 /// Waits for the rings that `state` names, and returns the frames that the journal lacks. `log` is

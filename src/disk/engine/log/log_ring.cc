@@ -141,10 +141,18 @@ Task<std::vector<bool>> LogRing::recover_ring(bool is_new) {
   }
   recovered_streams_ = std::move(contents.streams);
   scanned_.notify_all();
-  for (const TimePoint deadline = get_now() + options_.replay_timeout; get_now() < deadline;
+  for (TimePoint start_time = get_now(); get_now() < start_time + options_.replay_timeout;
        co_await sleep_for(kRingMonitorInterval)) {
     erase_unneeded_streams();
     if (recovered_streams_->empty()) break;
+    // The frames of an absent disk can be the only copies of acknowledged writes.
+    const auto is_awaited = [&](const auto& stream) {
+      return !stream.second.blocks.empty() || log_.is_stream_used(stream.first);
+    };
+    if (!options_.get_ring_timeout(layout_.uuid) ||
+        std::ranges::any_of(*recovered_streams_, is_awaited)) {
+      start_time = get_now();
+    }
   }
   // Every header that the scan can have missed is old from here on.
   next_sequence_ = (contents.last_sequence / size_ + 2) * size_;

@@ -17,8 +17,8 @@ std::optional<SlotRange> plan_ring(const Layout& layout, const SlotAllocator& al
 ///
 /// - A request starts when the previous one is durable, and so is the mark of that one.
 /// - A frame is overwritten only after its disk has released it, or its copy has been marked.
-/// - After an opening, nothing is written until the listed streams are not needed, or the replay
-///   timeout has passed.
+/// - After an opening, nothing is written until the listed streams are not needed. Only one without
+///   frames times out.
 class LogRing {
  public:
   /// `is_new` skips the scan of a ring that was never written.

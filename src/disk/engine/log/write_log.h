@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -36,10 +37,13 @@ struct WriteLogOptions {
   /// A ring rests for ten times the length of its stall, and at most for this time.
   Duration stall_penalty = 30s;
 
-  /// A reopened ring waits this long for the disks that it lists.
+  /// A reopened ring waits this long for a listed disk that is not open and has no frame.
   Duration replay_timeout = 5min;
-  /// Returns how long an opening disk waits for the ring of `host`. Must be thread-safe.
-  std::function<Duration(Uuid host)> get_ring_timeout = [](Uuid /*host*/) { return 5min; };
+  /// Returns how long an opening disk waits for the ring of `host`. While it returns nothing, that
+  /// time and `replay_timeout` start again. Must be thread-safe.
+  std::function<std::optional<Duration>(Uuid host)> get_ring_timeout = [](Uuid /*host*/) {
+    return 5min;
+  };
 };
 
 namespace store {
