@@ -16,4 +16,7 @@ One unit (`server/replica`) compiles in 23 s at `-O0`, 34 s at `-Oz` and 50 s at
 
 A run with an almost empty cache took 1,594 s, which misses the target of 1,200 s. The steps `unit`, `asan` and `tsan` took
 238, 603 and 177 s in series. Single shards dominate the last two: `simulation_harness_8` takes 222 s under ASan, and
-`unit_engine_0` 170 s under TSan. Running those two steps concurrently, and caching clang-tidy, are untried.
+`unit_engine_0` 170 s under TSan. Running those two steps concurrently is untried.
+
+A later run on a machine without other work took 1,075 s. Since then, `tools/check_tidy.py` skips a unit whose source, with all includes and comments,
+has passed before, and the engine's and the simulation's tests have 32 and 96 shards instead of 8 and 32.
