@@ -112,7 +112,7 @@ Result<void> MapState::apply_volume(const KeyValue& change, Revision revision) {
   const VolumeRecord& record = volumes_[id] = EVAC_TRY(decode_record<VolumeRecord>(*change.value));
   if (record.holds_name()) volume_ids_[record.name] = id;
   if (record.creation_id != Uuid()) volumes_by_creation_.emplace(record.creation_id, id);
-  if (record.generation != Generation::none) volumes_by_revision_.emplace(revision, id);
+  if (record.generation != Generation::none) volumes_by_revision_[{revision, id}] = &record;
   changes_.affects_all_shards |= record.generation != previous_generation;
   return {};
 }
@@ -249,15 +249,6 @@ const VolumeRecord* MapState::find_volume(VolumeId id) const { return find_value
 const VolumeRecord* MapState::find_volume(const std::string& name) const {
   const VolumeId* id = find_value(volume_ids_, name);
   return id != nullptr ? find_volume(*id) : nullptr;
-}
-
-std::vector<const VolumeRecord*> MapState::list_attached_volumes(Revision revision) const {
-  std::vector<const VolumeRecord*> volumes;
-  for (auto element = volumes_by_revision_.rbegin();
-       element != volumes_by_revision_.rend() && element->first > revision; ++element) {
-    volumes.push_back(find_volume(element->second));
-  }
-  return volumes;
 }
 
 ExtentPage MapState::decode_page(ExtentId extent) const {

@@ -92,8 +92,12 @@ class MapState {
         volumes_by_creation_.lower_bound({creation_id, VolumeId::none}),
         volumes_by_creation_.upper_bound({creation_id, VolumeId{UINT64_MAX}}));
   }
-  /// Returns the volumes that have a writer and changed after `revision`.
-  std::vector<const VolumeRecord*> list_attached_volumes(Revision revision) const;
+  /// Returns the volumes that have a generation and changed after `revision`.
+  auto list_attached_volumes(Revision revision) const {
+    return std::ranges::subrange(volumes_by_revision_.upper_bound({revision, VolumeId{UINT64_MAX}}),
+                                 volumes_by_revision_.end()) |
+           std::views::values;
+  }
 
   /// Returns the entries of the page that holds `extent`; none if it does not exist.
   ExtentPage decode_page(ExtentId extent) const;
@@ -181,7 +185,7 @@ class MapState {
   std::set<std::pair<std::string, DiskId>> disks_by_server_;
   std::map<VolumeId, VolumeRecord> volumes_;
   std::map<std::string, VolumeId> volume_ids_;
-  std::set<std::pair<Revision, VolumeId>> volumes_by_revision_;
+  std::map<std::pair<Revision, VolumeId>, const VolumeRecord*> volumes_by_revision_;
   std::set<std::pair<Uuid, VolumeId>> volumes_by_creation_;
 
   PageTable<Page> pages_;

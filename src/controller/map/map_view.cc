@@ -8,6 +8,10 @@ constexpr Duration kRevisionTimeout = 1s;
 
 }  // namespace
 
+std::string get_served_name(const VolumeRecord& volume) {
+  return volume.holds_name() ? volume.name : "";
+}
+
 std::string describe_recovery_cause(const ClusterRecord& cluster) {
   return cluster.recovery_cause.empty() ? "the map was restored or rolled back"
                                         : cluster.recovery_cause;
@@ -46,8 +50,7 @@ MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& cha
   for (const VolumeId id : changes.volumes) {
     const VolumeRecord* volume = state.find_volume(id);
     std::optional<Volume>& value = volumes.emplace_back(id, std::nullopt).second;
-    // No certificate lists the empty name, so one for a reused name cannot reach a deleted volume.
-    if (volume != nullptr) value = {volume->holds_name() ? volume->name : "", volume->generation};
+    if (volume != nullptr) value = {get_served_name(*volume), volume->generation};
   }
   for (const DiskId id : changes.disk_records) {
     const DiskRecord& record = *state.find_disk(id);

@@ -155,12 +155,12 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
   update.copies = records_.make_update(request, is_snapshot, base_revision, volumes);
   if (!update.copies) update.timeline = state.find_timeline(update.revision);
   for (const VolumeRecord* volume :
-       state.list_attached_volumes(is_snapshot ? Revision::none : request.revision)) {
+       state.list_attached_volumes(base_revision.value_or(Revision::none))) {
     update.generations.push_back({volume->id, volume->generation});
     // Renaming or deleting a volume raises its generation.
-    volumes.insert(volume->id);
+    if (volumes.contains(volume->id)) continue;
+    update.volume_names.push_back({volume->id, get_served_name(*volume)});
   }
-  update.volume_names.reserve(volumes.size());
   for (const VolumeId id : volumes) {
     const std::string* name = controller_.cache.get_view().find_volume_name(id);
     if (name != nullptr) update.volume_names.push_back({id, *name});
