@@ -47,3 +47,6 @@ visits every key that has changed meanwhile, first as deleted and then with its 
 that have swapped their names would have been in the state at once, and the second visit would have erased the other's name.
 
 A longer retention in etcd only moves the limit, and multiplies the size of its database in a storm.
+
+A real controller with 18.6 million extents on 24,000 disks held 1,350 MiB, and was elected 90 s after its start, under a load of 90.
+Its profile was flat but for the disks' indexes, at 17%. That run ended when the machine ran out of memory, so no map of 100 PB has been in etcd.

@@ -144,7 +144,10 @@ def measure_failover(service: MapService) -> JsonObject:
         cutover_count = storm.read_status()["cutovers_total"] - start_total
     cutover_rate = round(60 * cutover_count / (time.monotonic() - start_time))
     status_seconds = round(max(storm.status_seconds), 2)
-    leader = storm.read_status()["leader"]
+    status = storm.read_status()
+    if status["moves_active"] == 0:
+        raise RuntimeError(f"no move is active with flagged_count={flagged_count}; flag more disks")
+    leader = status["leader"]
     snapshot_count = service.get_shard_counter("snapshot_count")
     election_count = service.count_log_lines("elected as leader")
     service.kill_processes(leader)
