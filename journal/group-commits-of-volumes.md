@@ -41,6 +41,10 @@ upper bounds, and the errors are timeouts of 10 s.
 The attachments hardly became cheaper, against my expectation. The profile has no etcd in it any more, but lookups, session reports
 and the heartbeats' answers.
 
+With 5,000 clients on 60 servers, under a load of 70 to 90, the attachments took 14 to 25 s, about half of the opens timed out, and
+the leader changed. A controller's main thread ran for 1.9 s of a sampled 8.6 s, and waited for a core for the rest. It needs 0.6 to 1.1 ms
+for each client, about a third of it for the heartbeats' answers. That part grows with the shards, so 4,800 of them will probably miss 10 s.
+
 ## Not built: records only for a volume's members
 
 Every change of a volume goes to every shard, from each controller. Sending it only to the volume's members gains little at present:
