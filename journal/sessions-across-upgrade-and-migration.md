@@ -71,6 +71,9 @@ Such a join has no revision, so its migrated blocks passed as current. Freeing t
 0.3's reversion had [lost a copy](seed-32713-acknowledged-copy-is-reverted.md). The disk now keeps them and counts as salvaged, so its peers disprove the write.
 If all three members do so, the extent waits for `evac disk accept-salvage`.
 
+The test of a sweep that a rebuild interrupts also passes without the sweeper's comparison of `revision_base`. A rebuild restarts the whole controller,
+sweeper included, so that comparison covers only the moment before the restart.
+
 ## `no_space` as a rejection
 
 A client raises no barrier for a block that every member has refused with `no_space`. A member refuses before it claims a slot, a refused lease sends no data, and

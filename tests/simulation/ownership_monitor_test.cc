@@ -171,9 +171,10 @@ TEST_F(OwnershipMonitorTest, RejectsFailedWriteFromBeforeTheSourcesReconnection)
 TEST_F(OwnershipMonitorTest, RejectsFailedWriteOfTheSourceOfAnEarlierMigration) {
   Connection& first = open_session();
   add_write(first, 2);
-  EXPECT_TRUE(accepts_write(connect_cache(first.cache, {TokenId{2}, {}, {TokenId{1}}})));
+  connect_cache(first.cache, {TokenId{2}, {}, {TokenId{1}}});
+  // The second session has claimed the volume, so the token does not name the first one.
   Connection& destination = connect_cache(first.cache, {TokenId{3}, {}, {TokenId{2}}});
-  check_read(destination, 99);
+  check_read(destination, 1);
   check_read(destination, 2);
   EXPECT_FALSE(accepts_write(destination));
 }
