@@ -296,17 +296,20 @@ TEST_F(LateDiskTest, RemovedDiskWithoutRecordsTakesNoPartInARebuild) {
   database.set_entry_format(1);
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const VolumeId purged_id = EVAC_CO_TRY(co_await create_filled_volume("temporary", 2)).id;
     const std::vector<Machine*> retired = {list_members({id, 0})[0]};
     retired[0]->stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await erase_disk_records(*retired[0]));
     co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, retired));
     EVAC_CO_TRY(co_await change_disks(DiskAction::remove, retired));
+    EVAC_CO_TRY(co_await purge_volume(purged_id));
     database.set_entry_format(kMapFormatVersion);
     co_await sleep_for(kStartTime);
     replace_map();
     co_await start_servers(retired);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_EQ(load_map().get_volumes().size(), 1U);
     co_return co_await expect_value("scans", 1, 1);
   });
 }
