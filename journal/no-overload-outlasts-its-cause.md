@@ -31,6 +31,10 @@ member, and that no longer happens.
 
 ## What remains
 
+- **Real processes still miss the targets** (measured, on a host with a load average of 50 to 270 on 32 cores). After the pause, no disk is slow, and the latencies are back
+  at their earlier level within 15 s, but that level is a write p99 of 1.7 s. After a restart of 15 s beside a dead server, at 1.15 times the reference load, the library's
+  backlog ended in 30 s. That of the NBD clients shrank by only 50 requests a second, with requests of up to 60 s, while the disks were saturated at about 62 requests a second.
+  In the first 15 s after the return, some disks were a third idle. Waiting requests probably fill the NBD connections' limits; that is not traced.
 - A rolling restart at 1.5 times the reference load has requests of 2.1 s (target 1 s), because the remaining disks run at 96% of their capacity.
 - At ten times the capacity, the writes of light volumes take 310 instead of 48 ms. They share a journal commit that yields to 12 other requests.
 - With 100 busy volumes, a volume is light only if it sends less than a hundredth of a disk's requests.

@@ -224,20 +224,30 @@ TEST_F(DoubtfulReadTest, SlowFetchDoesNotUndoABallotThatWasDecidedMeanwhile) {
     EVAC_CO_TRY(co_await abandon_write(gateway));
     stop_controllers();
     const Generation generation{std::to_underlying(get_record().generation) + 1};
-    // The read of this member is slow, and ends after the ballot of the other.
-    cluster.inject_faults(get_slot(get_third()), {.latency = 45ms});
-    std::set<Version> ballots;
-    EVAC_CO_TRY(co_await run_concurrently(2, 2, [&](size_t index) -> Task<Result<void>> {
-      if (index == 0) {
-        co_await sleep_for(10ms);
-        cluster.inject_faults(get_slot(get_third()), {.heal = true});
+    co_await sleep_for(1s);
+    const auto read = EVAC_CO_TRY(co_await read_replica(other, get_third()));
+    // The resolver's own ballot would be the next higher one.
+    Block decided = read.block;
+    decided.version = make_first_ballot(generation, read.status.map_revision);
+    const auto decide_ballot = [&]() -> Task<void> {
+      co_await sleep_for(10ms);
+      cluster.inject_faults(get_slot(get_third()), {.heal = true});
+      for (const DiskId disk : entry.current) {
+        EXPECT_TRUE(co_await call_replica(gateway, disk, generation,
+                                          PrepareBlockRequest{.ballot = decided.version}));
       }
-      ballots.insert(EVAC_CO_TRY(co_await call_replica(other, entry.current[1 + index], generation,
-                                                       ResolveBlockRequest{}))
-                         .block.version);
-      co_return {};
-    }));
-    EXPECT_EQ(ballots.size(), 1);
+      for (const DiskId disk : entry.current) {
+        EXPECT_TRUE(
+            co_await call_replica(gateway, disk, generation, AcceptBlockRequest{.block = decided}));
+      }
+    };
+    cluster.inject_faults(get_slot(get_third()), {.latency = 45ms});
+    TaskScope ballot;
+    ballot.spawn(decide_ballot());
+    const auto resolution =
+        co_await call_replica(other, get_third(), generation, ResolveBlockRequest{});
+    co_await ballot.join();
+    EXPECT_EQ(EVAC_CO_TRY(resolution).block.version, decided.version);
     co_return {};
   });
 }

@@ -4,6 +4,7 @@
 
 #include "protocol/heartbeat_timing.h"
 #include "simulation/scripted_cluster.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::overload_test {
 namespace {
@@ -200,6 +201,18 @@ TEST_F(OverloadTest, BriefPauseOfAllDisksMarksNoneAsSlow) {
   expect_recovery(11s);
 }
 
+TEST_F(OverloadTest, PausesAtAnyPhaseOfTheControllersTickMarkNoneAsSlow) {
+  run_loads({{.rate = reference_rate}}, [&]() -> Task<Result<void>> {
+    // Among fast disks, the very first report of a pause exceeds the threshold.
+    inject_all_disks({.is_timing_suspended = true});
+    co_await sleep_for(1s);
+    inject_all_disks({.hang = Hang{500ms, 2020ms}});
+    co_await sleep_for(10s);
+    co_return {};
+  });
+  EXPECT_EQ(slow_disks.size(), 0);
+}
+
 TEST_F(OverloadTest, StallOfAllDisksMarksNoneAsSlow) {
   run_loads({{.rate = reference_rate}}, [&]() -> Task<Result<void>> {
     inject_all_disks({.hang = Hang{4s}});
@@ -248,6 +261,8 @@ TEST_F(OverloadTest, TenfoldLoadKeepsTheThroughputAndTheReadsOfLightVolumes) {
   EXPECT_GT(get_utilization(1s, 6s), 0.9);
   EXPECT_LT(get_latency_ms(false, 0.9, 1s, 6s), 3 * get_latency_ms(false, 0.9, -5s, 0s));
   EXPECT_LT(get_latency_ms(true, 0.9, 1s, 6s), 500);
+  EXPECT_KNOWN_FAILURE(
+      EXPECT_LT(get_latency_ms(true, 0.9, 1s, 6s), 3 * get_latency_ms(true, 0.9, -5s, 0s)));
 }
 
 class LargeExtentOverloadTest : public OverloadTest {
