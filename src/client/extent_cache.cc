@@ -8,6 +8,13 @@ namespace {
 /// Short, because the replicas may recover while the controllers are down.
 constexpr Duration kLookupTimeout = 1s;
 constexpr uint32_t kEntriesPerMiss = 256;
+constexpr uint64_t kMaximumBackgroundEntries = 65536;
+/// Leaves the controllers to the opens of clients that start at the same time.
+constexpr Duration kBackgroundLoadDelay = 10s;
+/// The pause after a background lookup is this multiple of its duration, so busy controllers get
+/// fewer of them.
+constexpr int kBackgroundPauseFactor = 100;
+constexpr Duration kMinimumBackgroundPause = 1s;
 
 }  // namespace
 
@@ -58,6 +65,27 @@ Task<Result<void>> ExtentCache::refresh_entry(uint32_t index, Revision minimum_r
   }
   co_return co_await share_lookup({index, DiskId::none},
                                   LookupExtentsRequest{{volume_, index}, 1, revision});
+}
+
+void ExtentCache::load_in_background(uint64_t extent_count) {
+  const bool is_running = next_load_index_ < load_end_index_;
+  const auto end_index = static_cast<uint32_t>(std::min(extent_count, kMaximumBackgroundEntries));
+  if (end_index <= std::max(load_end_index_, kEntriesPerMiss)) return;
+  load_end_index_ = end_index;
+  if (!is_running) tasks_.spawn(run_background_load());
+}
+
+Task<void> ExtentCache::run_background_load() {
+  co_await sleep_for(kBackgroundLoadDelay);
+  for (; next_load_index_ < load_end_index_; ++next_load_index_) {
+    while (!find_entry(next_load_index_)) {
+      const TimePoint start_time = get_now();
+      const Result<void> result = co_await refresh_entry(next_load_index_);
+      co_await sleep_for(
+          std::max(kMinimumBackgroundPause, kBackgroundPauseFactor * (get_now() - start_time)));
+      if (result || !is_transient(result.error().code)) break;
+    }
+  }
 }
 
 Task<Result<void>> ExtentCache::replace_replica(ReplaceReplicaRequest request) {

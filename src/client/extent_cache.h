@@ -22,6 +22,9 @@ class ExtentCache {
   Entry find_entry(uint32_t index) const;
   /// Looks up the entry, and its neighbours if it is not cached, at `minimum_revision` or later.
   Task<Result<void>> refresh_entry(uint32_t index, Revision minimum_revision = Revision::none);
+  /// Slowly loads the entries of a volume of `extent_count` extents, so that its I/O does not
+  /// depend on the controllers.
+  void load_in_background(uint64_t extent_count);
   /// Asks for a write set without `request.disk`, and caches the resulting entry.
   Task<Result<void>> replace_replica(ReplaceReplicaRequest request);
   /// Keeps whichever of `observed` and the cached entry is newer. `generation` is at least the
@@ -42,6 +45,7 @@ class ExtentCache {
   Task<Result<void>> share_lookup(LookupKey key, Request request);
   template <typename Request>
   Task<void> run_lookup(LookupKey key, Request request);
+  Task<void> run_background_load();
 
   ClientContext& context_;
   VolumeId volume_;
@@ -50,6 +54,9 @@ class ExtentCache {
   Generation generation_ = Generation::none;
   boost::unordered_flat_map<uint32_t, Entry> entries_;
   std::map<LookupKey, std::shared_ptr<Lookup>> lookups_;
+  /// The background load runs while `next_load_index_` is below `load_end_index_`.
+  uint32_t next_load_index_ = 0;
+  uint32_t load_end_index_ = 0;
   TaskScope tasks_;
 };
 

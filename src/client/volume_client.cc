@@ -326,6 +326,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     cache.require_revision(response->revision);
     // A later open without controllers needs the first extent. A request repeats a failed lookup.
     if (!cache.find_entry(0)) std::ignore = co_await cache.refresh_entry(0);
+    cache.load_in_background(session->get_blocks().get_layout().count_extents(handle->get_size()));
     // The fence of a controller without a report of this connection would not wait for it.
     if (!options.is_read_only && !options.is_query)
       co_await state_->context.reports.wait_for_reports();

@@ -64,5 +64,19 @@ TEST_F(MapPagingTest, OpenLoadsTheFirstEntriesAndARequestLoadsItsOwn) {
   });
 }
 
+TEST_F(MapPagingTest, EstablishedSessionWritesUnusedExtentsWithoutControllers) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(client, "large", 600 * kExtentSize));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("large"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    co_await sleep_for(15s);
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    for (const uint64_t index : {256U, 599U}) {
+      EXPECT_TRUE(co_await run_with_timeout(5s, volume->write(index * kExtentSize, make_block(7))));
+    }
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::map_paging_test
