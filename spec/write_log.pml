@@ -26,6 +26,10 @@
 #ifndef LOSSES
 #define LOSSES 0
 #endif
+/* Openings of the disk while its rings are missing, but intact. */
+#ifndef LATE_RINGS
+#define LATE_RINGS 0
+#endif
 /* Drops, floors, reversions, trims and ballots. */
 #ifndef OPERATIONS
 #define OPERATIONS 0
@@ -55,7 +59,8 @@ mtype:rule = {
   binding_before_append, unbind_after_destaging, close_after_commit, release_after_commit,
   position_after_records, ring_keeps_live_frames, relocation_keeps_old_frame, ring_awaits_replay,
   restart_repairs_headers, replay_if_newer, replay_from_position,
-  drop_cancels_frames, floor_awaits_frames, reversion_awaits_frames
+  drop_cancels_frames, floor_awaits_frames, reversion_awaits_frames,
+  missing_ring_stays_bound, ring_awaits_late_replay, operation_abandons_missing_ring
 };
 mtype:property = { all_properties, no_reversion, no_resurrection, no_false_error };
 
@@ -108,7 +113,7 @@ typedef Frame { byte state; byte version; byte ring; byte sequence }
 Frame frames[WRITE_COUNT];
 byte frame_count; byte first_live;
 
-bool is_open = true; bool is_replayed; bool has_fault;
+bool is_open = true; bool is_replayed; bool has_fault; bool has_missing_ring; byte late_ring_count;
 byte last_version; byte acknowledged_version; bool is_data_acknowledged;
 byte write_count; byte request_count; byte crash_count; byte damage_count; byte loss_count;
 byte operation_count; byte stream_count; byte stall_count; byte relocation_count;
@@ -283,6 +288,7 @@ inline cut_power(r) {
        is_unbinding[r] = false; rings[r].stream = 0 } \
   :: d_step { rings[r].phase == READ_ONLY && \
               (is_open || loss_count < LOSSES || !HAS_RULE(ring_awaits_replay)) && \
+              (!has_missing_ring || !HAS_RULE(ring_awaits_late_replay)) && \
               (crash_count < CRASHES || crash_count == 0) -> \
        WHEN(!is_open && HAS_RULE(ring_awaits_replay), loss_count++; has_fault = true); \
        find_last_header(r); rings[r].phase = RESTARTING; \
@@ -307,6 +313,20 @@ inline cut_power(r) {
 inline end_versions() {
   APPENDED.version = 0; APPENDED.contents = HOLE; APPENDED.ended_version = last_version;
   acknowledged_version = 0; is_data_acknowledged = false
+}
+
+inline end_bindings() {
+  APPENDED.first_replayed = 0; APPENDED.first_uncancelled = 0;
+  for (i : 0 .. RING_COUNT - 1) { APPENDED.stream[i] = 0; APPENDED.stream_position[i] = 0 }
+  skip
+}
+
+/* A disk with a missing ring is salvaged. The model records that only here, so that the properties
+ * require a complete replay as long as the binding is retained. */
+inline abandon_missing_rings() {
+  WHEN(has_missing_ring && HAS_RULE(operation_abandons_missing_ring),
+       has_missing_ring = false; has_fault = true; APPENDED.is_salvaged = true; end_bindings();
+       REPORT_REACHED(true, abandoned_ring))
 }
 
 inline write_directly(new_contents) {
@@ -369,16 +389,19 @@ end_of_steps:
   :: d_step { CAN_OPERATE -> write_directly(DATA) }
   :: d_step {
        CAN_OPERATE && (!HAS_LIVE_FRAME || !HAS_RULE(floor_awaits_frames)) ->
-       operation_count++; last_version++; append_record(); APPENDED.floor = last_version;
+       operation_count++; last_version++; append_record(); abandon_missing_rings();
+       APPENDED.floor = last_version;
        WHEN(APPENDED.contents == HOLE, APPENDED.version = 0)
      }
   :: d_step {
        CAN_OPERATE && (!HAS_LIVE_FRAME || !HAS_RULE(reversion_awaits_frames)) ->
-       operation_count++; append_record(); end_versions(); APPENDED.floor = 0
+       operation_count++; append_record(); abandon_missing_rings();
+       end_versions(); APPENDED.floor = 0
      }
   :: d_step {
        CAN_OPERATE ->
-       operation_count++; append_record(); end_versions(); APPENDED.floor = 0;
+       operation_count++; append_record(); abandon_missing_rings();
+       end_versions(); APPENDED.floor = 0;
        WHEN(HAS_RULE(drop_cancels_frames), APPENDED.first_uncancelled = frame_count);
        for (i : first_live .. frame_count - 1) { frames[i].state = STORED }
        skip
@@ -391,6 +414,7 @@ end_of_steps:
 #endif
        d_step {
          crash_count++; has_garbled_header = false; is_open = false; is_replayed = false;
+         has_missing_ring = false;
          for (i : 1 .. queued_count) { copy_journal(journal[i], empty_journal) }
          for (i : 0 .. WRITE_COUNT - 1) {
            frames[i].state = 0; frames[i].version = 0; frames[i].ring = 0; frames[i].sequence = 0
@@ -412,9 +436,14 @@ end_of_steps:
                            (!is_data_acknowledged && APPENDED.floor >= acknowledged_version));
        CHECK(no_resurrection, APPENDED.version == 0 || APPENDED.version > DURABLE.ended_version);
        CHECK(no_false_error, has_fault || (!is_lost && APPENDED.contents != LOST));
-       append_record(); APPENDED.first_replayed = 0; APPENDED.first_uncancelled = 0;
-       for (i : 0 .. RING_COUNT - 1) { APPENDED.stream[i] = 0; APPENDED.stream_position[i] = 0 }
-       skip
+       REPORT_REACHED(late_ring_count > 0 && APPENDED.version > DURABLE.version, late_replay);
+       append_record(); end_bindings()
+     }
+  :: d_step {
+       !is_open && !is_replayed && late_ring_count < LATE_RINGS && DURABLE.stream[0] != 0 ->
+       late_ring_count++; is_replayed = true; append_record();
+       has_missing_ring = HAS_RULE(missing_ring_stays_bound);
+       WHEN(!has_missing_ring, end_bindings())
      }
   :: d_step { !is_open && is_replayed && queued_count == 0 && crash_count < CRASHES -> is_open = true }
   od
