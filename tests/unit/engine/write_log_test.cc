@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
+#include "support/expected_failure.h"
 #include "support/logged_server.h"
 
 namespace evac::write_log_test {
@@ -150,6 +153,27 @@ TEST_F(WriteLogTest, LateFlashIsReplayedAtNextOpeningUnlessAnExtentWasDropped) {
     restart();
     EXPECT_EQ(get_info(0).version.minor, is_dropped ? 0 : 5);
   }
+}
+
+TEST_F(WriteLogTest, LateFlashIsReplayedWithoutRestart) {
+  log_write(make_data_block(0, 5));
+  disks[kFlash].is_absent = true;
+  restart();
+  runtime.run(open_disk(disks[kFlash]));
+  runtime.run_for(2 * options.replay_timeout);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(get_info(0).version.minor, 5));
+}
+
+TEST_F(WriteLogTest, RingWithFramesOfAbsentDiskServesOtherDisks) {
+  log_write(make_data_block(0, 5));
+  disks[0].is_absent = true;
+  restart();
+  runtime.run_for(3 * options.replay_timeout);
+  for (uint64_t counter = 1; counter < 10; ++counter) {
+    ASSERT_TRUE(write(1, make_data_block(0, counter)));
+    runtime.run_for(3s);
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_GT(get_statistics(1).logged_write_count, 0));
 }
 
 TEST_F(WriteLogTest, RingKeepsFramesOfAbsentDiskAcrossRestarts) {
@@ -378,6 +402,57 @@ TEST(HardDiskLogTest, RotatesOverEligibleDisksOnly) {
   for (size_t index = 0; index < 5; ++index) {
     EXPECT_EQ(server.get_statistics(index).ring_written_bytes > 50 * kBlockSize, index < 4);
   }
+}
+
+/// Returns the mean write latency in ms of a server with two hard disks, each of which gets 35
+/// reads and 35 writes a second. The first 30 s are not measured, and write more than a spill area
+/// holds.
+double measure_busy_write_latency(bool uses_log) {
+  constexpr uint32_t kExtentCount = 16;
+  LoggedServer server(2, /*has_flash=*/false, /*seed=*/1, /*disk_size=*/2 * kGiB);
+  server.options.ring_slot_divisor = WriteLogOptions().ring_slot_divisor;
+  server.options.uses_hard_disks = uses_log;
+  server.restart();
+  for (const LoggedServer::Disk& disk : server.disks) {
+    for (uint32_t extent = 0; extent < kExtentCount; ++extent) {
+      EVAC_CHECK(server.runtime.run(disk.store->write_blocks(
+          make_extent(extent), make_data_blocks(0, LoggedServer::kExtentBlocks, 1),
+          IoPriority::client, SpaceClass::client)));
+    }
+  }
+  const TimePoint measurement_time = get_now() + 30s;
+  Duration total_latency{};
+  double write_count = 0;
+  Random arrivals(1);
+  const auto send_request = [&](uint64_t counter) -> Task<void> {
+    BlockStore& store = *server.disks[arrivals.draw_below(2)].store;
+    const ExtentId extent = make_extent(arrivals.draw_below(kExtentCount));
+    const auto index = static_cast<uint32_t>(arrivals.draw_below(LoggedServer::kExtentBlocks));
+    const TimePoint start_time = get_now();
+    if (arrivals.draw_bool(0.5)) {
+      EXPECT_TRUE(co_await store.read_block(extent, index, IoPriority::client));
+      co_return;
+    }
+    EXPECT_TRUE(co_await store.write_block(extent, make_data_block(index, counter),
+                                           IoPriority::client, SpaceClass::client));
+    if (start_time < measurement_time) co_return;
+    total_latency += get_now() - start_time;
+    ++write_count;
+  };
+  TaskScope requests;
+  for (uint64_t counter = 2; get_now() < measurement_time + 30s; ++counter) {
+    requests.spawn(send_request(counter));
+    server.runtime.run_for(from_seconds(-std::log(1 - arrivals.draw_fraction()) / 140));
+  }
+  server.runtime.run(requests.join());
+  EXPECT_EQ(server.get_statistics(0).logged_write_count > 1000, uses_log);
+  return to_seconds(total_latency) * 1e3 / write_count;
+}
+
+TEST(HardDiskLogTest, BusyServerWithTwoDisksIsNotSlowerThanWithDirectWrites) {
+  const double direct_latency_ms = measure_busy_write_latency(/*uses_log=*/false);
+  const double logged_latency_ms = measure_busy_write_latency(/*uses_log=*/true);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(logged_latency_ms, direct_latency_ms));
 }
 
 }  // namespace
