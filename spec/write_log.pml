@@ -60,7 +60,7 @@ mtype:rule = {
   position_after_records, ring_keeps_live_frames, relocation_keeps_old_frame, ring_awaits_replay,
   restart_repairs_headers, replay_if_newer, replay_from_position,
   drop_cancels_frames, floor_awaits_frames, reversion_awaits_frames,
-  missing_ring_stays_bound, ring_awaits_late_replay, operation_abandons_missing_ring
+  missing_ring_stays_bound, ring_awaits_late_replay, operation_cancels_missing_frames
 };
 mtype:property = { all_properties, no_reversion, no_resurrection, no_false_error };
 
@@ -322,11 +322,12 @@ inline end_bindings() {
 }
 
 /* A disk with a missing ring is salvaged. The model records that only here, so that the properties
- * require a complete replay as long as the binding is retained. */
-inline abandon_missing_rings() {
-  WHEN(has_missing_ring && HAS_RULE(operation_abandons_missing_ring),
+ * require a complete replay until an operation cancels the frames. With one extent, that is the
+ * same as an end of the binding. */
+inline cancel_missing_frames() {
+  WHEN(has_missing_ring && HAS_RULE(operation_cancels_missing_frames),
        has_missing_ring = false; has_fault = true; APPENDED.is_salvaged = true; end_bindings();
-       REPORT_REACHED(true, abandoned_ring))
+       REPORT_REACHED(true, cancelled_frames))
 }
 
 inline write_directly(new_contents) {
@@ -389,18 +390,18 @@ end_of_steps:
   :: d_step { CAN_OPERATE -> write_directly(DATA) }
   :: d_step {
        CAN_OPERATE && (!HAS_LIVE_FRAME || !HAS_RULE(floor_awaits_frames)) ->
-       operation_count++; last_version++; append_record(); abandon_missing_rings();
+       operation_count++; last_version++; append_record(); cancel_missing_frames();
        APPENDED.floor = last_version;
        WHEN(APPENDED.contents == HOLE, APPENDED.version = 0)
      }
   :: d_step {
        CAN_OPERATE && (!HAS_LIVE_FRAME || !HAS_RULE(reversion_awaits_frames)) ->
-       operation_count++; append_record(); abandon_missing_rings();
+       operation_count++; append_record(); cancel_missing_frames();
        end_versions(); APPENDED.floor = 0
      }
   :: d_step {
        CAN_OPERATE ->
-       operation_count++; append_record(); abandon_missing_rings();
+       operation_count++; append_record(); cancel_missing_frames();
        end_versions(); APPENDED.floor = 0;
        WHEN(HAS_RULE(drop_cancels_frames), APPENDED.first_uncancelled = frame_count);
        for (i : first_live .. frame_count - 1) { frames[i].state = STORED }

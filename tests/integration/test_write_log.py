@@ -205,6 +205,38 @@ def test_loss_of_all_flash_devices_in_a_crash_blocks_reads_until_accept_salvage(
     assert_three_copies(cluster)
 
 
+def test_accept_salvage_is_refused_until_late_flash_devices_are_replayed(start_cluster):
+    cluster = start_cluster(**FLASH_OPTIONS | THREE_SERVERS)
+    devices, servers = list_flash_devices(cluster), cluster.list_process_names("storage")
+    paths = [Path(device["path"]) for device in devices]
+    _, contents = create_logged_volume(cluster)
+    cluster.kill_processes(*servers)
+    for path in paths:
+        # A server creates a missing file, but not its directory.
+        path.rename(path.with_suffix(".absent"))
+        path.symlink_to(path.parent / "missing" / path.name)
+    with ThreadPoolExecutor(len(servers)) as executor:
+        list(executor.map(cluster.start_process, servers))
+    wait_until(lambda: list_servers_with_lost_log(cluster) == servers, "three lost logs")
+    for path in paths:
+        path.with_suffix(".absent").replace(path)
+    for device in devices:
+        wait_for_flash_condition(cluster, device["id"], "starting")
+    disk_ids = cluster.list_disk_ids()
+    for disk_id in disk_ids:
+        result = cluster.run("disk", "accept-salvage", disk_id, expected_status=1)
+        assert "restart its server first" in result.stderr
+    cluster.kill_processes(*servers)
+    for server in servers:
+        cluster.start_process(server)
+    wait_until(lambda: "salvaged_disk" in list_check_codes(cluster), "the check salvaged_disk")
+    for disk_id in disk_ids:
+        # A disk that its peers have verified meanwhile refuses the command.
+        cluster.run("disk", "accept-salvage", disk_id, expected_status=None)
+    assert_three_copies(cluster)
+    assert_contents(cluster.connect("volume"), contents)
+
+
 @pytest.mark.parametrize("stop_method", ["signal", "down"])
 def test_disks_need_no_flash_device_after_a_clean_stop(start_cluster, stop_method):
     cluster = start_cluster(**FLASH_OPTIONS | THREE_SERVERS)

@@ -29,6 +29,8 @@ struct LogStatistics {
   uint32_t binding_count = 0;
   /// The opening has made the store salvaged, because a ring was lost.
   bool has_lost_log = false;
+  /// The host of such a ring has opened since, and the store's next opening replays the ring.
+  bool has_late_ring = false;
 };
 
 /// One store's part in the write log of its server; see docs/write-log.md.

@@ -35,6 +35,12 @@ Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageR
     co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks",
                          request.header.disk);
   }
+  if (disk->store->get_log_statistics().has_late_ring) {
+    co_return make_error(ErrorCode::conflict,
+                         "{} has not replayed a write log whose device appeared after the disk had "
+                         "opened; restart its server first, which replays the log",
+                         request.header.disk);
+  }
   log_message(LogLevel::warning, "accepting salvaged blocks as current: disk={}",
               request.header.disk);
   disk->store->confirm_blocks();

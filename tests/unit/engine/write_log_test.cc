@@ -139,7 +139,7 @@ TEST_F(WriteLogTest, LostFlashMakesOnlyBoundDisksSalvagedAndKeepsDestagedBlocks)
   EXPECT_FALSE(disks[1].store->is_salvaged());
 }
 
-TEST_F(WriteLogTest, LateFlashIsReplayedAtNextOpeningUnlessAnExtentWasDropped) {
+TEST_F(WriteLogTest, LateFlashIsReplayedAtNextOpeningUnlessItsExtentWasDropped) {
   for (const bool is_dropped : {false, true}) {
     bind_disk(0);
     log_write(make_data_block(0, is_dropped ? 6 : 5));
@@ -153,6 +153,65 @@ TEST_F(WriteLogTest, LateFlashIsReplayedAtNextOpeningUnlessAnExtentWasDropped) {
     restart();
     EXPECT_EQ(get_info(0).version.minor, is_dropped ? 0 : 5);
   }
+}
+
+TEST_F(WriteLogTest, OperationBeforeLateReplayCancelsOnlyTheFramesOfItsExtent) {
+  const std::function<void(ExtentId)> operations[] = {
+      [&](ExtentId extent) { get_store().drop_extent(extent); },
+      [&](ExtentId extent) { ASSERT_TRUE(runtime.run(get_store().raise_floor(extent, {1, 4}))); },
+      [&](ExtentId extent) {
+        ASSERT_TRUE(runtime.run(get_store().revert_block(extent, make_data_block(0, 1), {1, 9})));
+      },
+      [&](ExtentId extent) {
+        ASSERT_TRUE(runtime.run(get_store().change_version(extent, 0, {1, 2}, {1, 3})));
+      }};
+  uint32_t index = 0;
+  for (const auto& run_operation : operations) {
+    SCOPED_TRACE(++index);
+    const ExtentId extent = make_extent(index);
+    ASSERT_TRUE(write(0, make_data_block(0, 2), extent));
+    bind_disk(0);
+    ASSERT_TRUE(write(0, make_data_block(0, 5), extent));
+    log_write(make_data_block(index, 5));
+    disks[kFlash].is_absent = true;
+    restart();
+    run_operation(extent);
+    // These commits include a checkpoint.
+    for (int count = 0; count < 80; ++count) {
+      ASSERT_TRUE(get_store().get_records().put_record("counter", std::to_string(count)));
+      ASSERT_TRUE(runtime.run(get_store().get_records().commit_records()));
+    }
+    const Version version = get_store().get_block_info(extent, 0).version;
+    ASSERT_LT(version.minor, 5);
+    restart();
+    disks[kFlash].is_absent = false;
+    restart();
+    EXPECT_EQ(get_info(index).version.minor, 5);
+    EXPECT_EQ(get_store().get_block_info(extent, 0).version, version);
+    get_store().confirm_blocks();
+    EXPECT_EQ(get_store().get_records().list_records().size(), 1);
+
+    // The cancellation does not apply to later frames.
+    ASSERT_TRUE(write(0, make_data_block(0, 10), extent));
+    bind_disk(0);
+    ASSERT_TRUE(write(0, make_data_block(0, 11), extent));
+    ASSERT_EQ(get_statistics(0).dirty_block_count, 1);
+    restart();
+    EXPECT_EQ(get_store().get_block_info(extent, 0).version.minor, 11);
+  }
+}
+
+TEST_F(WriteLogTest, ReportsLateRingUntilItIsReplayed) {
+  log_write(make_data_block(0, 5));
+  disks[kFlash].is_absent = true;
+  restart();
+  EXPECT_FALSE(get_statistics(0).has_late_ring);
+  disks[kFlash].is_absent = false;
+  runtime.run(open_disk(disks[kFlash]));
+  EXPECT_TRUE(get_statistics(0).has_late_ring);
+  EXPECT_FALSE(get_statistics(1).has_late_ring);
+  restart();
+  EXPECT_FALSE(get_statistics(0).has_late_ring);
 }
 
 TEST_F(WriteLogTest, LateFlashIsReplayedWithoutRestart) {

@@ -38,7 +38,8 @@ DiskLog::DiskLog(const Layout& layout, IoScheduler& scheduler, Metadata& metadat
 
 Task<Result<void>> DiskLog::replay_frames() {
   if (!metadata_.get_log_state().position.bindings.empty()) {
-    ReplayedFrames replayed = co_await fetch_logged_frames(metadata_.get_log_state(), log_);
+    ReplayedFrames replayed =
+        co_await fetch_logged_frames(metadata_.get_log_state(), bindings_, log_);
     opening_positions_ = std::move(replayed.positions);
     statistics_.has_lost_log = replayed.has_lost_ring;
     if (replayed.has_lost_ring) {
@@ -75,6 +76,7 @@ LogStatistics DiskLog::get_statistics() const {
   LogStatistics statistics = statistics_;
   statistics.dirty_block_count = writes_.count_visible_frames();
   statistics.binding_count = static_cast<uint32_t>(bindings_.get_count());
+  statistics.has_late_ring = bindings_.has_late_ring();
   return statistics;
 }
 
@@ -333,7 +335,7 @@ bool DiskLog::has_incomplete_write(ExtentId extent, Version highest_version,
 }
 
 Task<Result<void>> DiskLog::run_after_frames(Scope scope, Task<Result<void>> operation) {
-  bindings_.abandon_missing_rings();
+  bindings_.cancel_missing_frames(scope.extent);
   co_return co_await run_after_release(scope, find_end_number(scope), std::move(operation));
 }
 
@@ -380,8 +382,7 @@ Task<Result<void>> DiskLog::wait_for_release(uint64_t end_number) {
 }
 
 uint64_t DiskLog::drop_frames(ExtentId extent) {
-  if (bindings_.has_missing_ring() && metadata_.has_records(extent))
-    bindings_.abandon_missing_rings();
+  if (metadata_.has_records(extent)) bindings_.cancel_missing_frames(extent);
   for (Barrier& barrier : barriers_) barrier.is_dropped |= barrier.scope.extent == extent;
   if (!writes_.drop_frames(extent)) return 0;
   has_unreleased_frame_ = true;

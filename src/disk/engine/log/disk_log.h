@@ -88,8 +88,7 @@ class DiskLog {
                                          SpaceClass space_class);
   Task<Result<void>> wait_for_release(uint64_t end_number);
 
-  /// Lets the next opening replay a ring that was missing, until the disk's blocks are confirmed,
-  /// or an operation needs a barrier or drops an extent.
+  /// Lets the next opening replay a ring that was missing, until the disk's blocks are confirmed.
   Task<void> keep_missing_rings();
   Task<void> run_bindings();
   Task<void> run_destaging();

@@ -43,8 +43,15 @@ class LogBindings {
   /// Commits a position with only `missing`, and keeps those streams needed.
   Task<Result<void>> end_replay(std::vector<LogBinding> missing);
   bool has_missing_ring() const { return has_missing_ring_; }
+  /// True if the host of a missing ring is open now.
+  bool has_late_ring() const;
   /// Appends a position without the missing rings, so that no opening replays them.
   void abandon_missing_rings();
+  /// Appends a record by which no opening replays the frames of `extent` from the missing rings.
+  /// Abandons those rings if the record is refused.
+  void cancel_missing_frames(ExtentId extent);
+  /// True if such a record has cancelled the frames of `extent` in `stream`.
+  bool are_frames_cancelled(ExtentId extent, uint64_t stream) const;
 
   size_t get_count() const { return bindings_.size(); }
   Binding* find_binding(uint64_t stream);
@@ -65,6 +72,8 @@ class LogBindings {
  private:
   /// Appends the replay position `first_frame` with the present bindings.
   JournalPosition append_position(uint64_t first_frame);
+  /// Precondition: a position without the missing rings has been appended.
+  void erase_cancellations();
   bool is_active(const Binding& binding) const;
   uint64_t get_first_frame() const { return metadata_.get_log_state().position.first_frame; }
   Task<void> bind_stream(std::shared_ptr<RingHandle> ring, uint64_t stream);
