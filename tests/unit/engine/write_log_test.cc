@@ -201,6 +201,24 @@ TEST_F(WriteLogTest, OperationBeforeLateReplayCancelsOnlyTheFramesOfItsExtent) {
   }
 }
 
+TEST_F(WriteLogTest, DropWithFullRecordSpaceKeepsLateFramesOfOtherExtents) {
+  ASSERT_TRUE(write(0, make_data_block(0, 2), make_extent(1)));
+  log_write(make_data_block(0, 6));
+  ASSERT_TRUE(write(0, make_data_block(0, 5), make_extent(1)));
+  disks[kFlash].is_absent = true;
+  restart();
+  RecordStore& records = get_store().get_records();
+  for (int count = 0; records.put_record(std::to_string(count), ""); ++count) {
+    if (count % 100 == 0) ASSERT_TRUE(runtime.run(records.commit_records()));
+  }
+  get_store().drop_extent(make_extent(1));
+  ASSERT_TRUE(runtime.run(records.commit_records()));
+  disks[kFlash].is_absent = false;
+  restart();
+  EXPECT_EQ(get_store().get_block_info(make_extent(1), 0).version, Version{});
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(get_info(0).version.minor, 6));
+}
+
 TEST_F(WriteLogTest, ReportsLateRingUntilItIsReplayed) {
   log_write(make_data_block(0, 5));
   disks[kFlash].is_absent = true;
