@@ -3,6 +3,7 @@
 #include "keys/key_ring.h"
 #include "protocol/storage_messages.h"
 #include "simulation/scripted_cluster.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::disk_identity_test {
 namespace {
@@ -169,6 +170,27 @@ TEST_P(DiskIdentityTest, ADiskThatHangsWhileOpeningStaysOfflineAlone) {
     co_await sleep_for(kSettleTime);
     EXPECT_TRUE(get_record(0).is_online());
     EXPECT_EQ(count_failure_events(), 0);
+    co_return {};
+  });
+}
+
+TEST_P(DiskIdentityTest, MarksAReplacedDiskAsFailedOnceAHungPathHasBeenRead) {
+  run_with_volume([&](VolumeClient& /*client*/) -> Task<Result<void>> {
+    const DiskId replaced_disk = get_record(1).id;
+    co_await restart_server(0, [&] {
+      cluster.inject_faults(slots[0], {.hang = Hang()});
+      cluster.replace_disk(slots[1]);
+    });
+    co_await sleep_for(kSettleTime);
+    // The hung path can still hold the replaced disk.
+    EXPECT_EQ(map.find_disk(replaced_disk)->presence, DiskPresence::offline);
+    cluster.inject_faults(slots[0], {.heal = true});
+    co_await sleep_for(kSettleTime);
+    EXPECT_TRUE(get_record(0).is_online());
+    EXPECT_KNOWN_FAILURE(EXPECT_EQ(map.find_disk(replaced_disk)->presence, DiskPresence::failed));
+    // The next start reads all paths in time.
+    co_await restart_server(0, [] {});
+    EXPECT_EQ(map.find_disk(replaced_disk)->presence, DiskPresence::failed);
     co_return {};
   });
 }
