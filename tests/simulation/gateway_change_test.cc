@@ -152,7 +152,7 @@ class DelayedChangeTest : public GatewayChangeTest, public testing::WithParamInt
   DelayedChangeTest() { script_timeout = 10min; }
 
   /// Writes the volume's initial contents through `writer`.
-  Task<Result<void>> fill_volume(Connection writer) const {
+  Task<Result<void>> fill_volume(const Connection& writer) const {
     return writer->write(GetParam() == ReadKind::hole ? kBlockSize : get_offset(), make_block(1));
   }
 
@@ -177,7 +177,7 @@ class DelayedChangeTest : public GatewayChangeTest, public testing::WithParamInt
     co_return chunks.at(0).get_span().front() == std::byte{1};
   }
 
-  Task<Result<void>> change_block(Connection former) const {
+  Task<Result<void>> change_block(const Connection& former) const {
     return GetParam() == ReadKind::trimmed_block
                ? former->write_zeroes(0, kBlockSize)
                : former->write(get_offset(), make_block(kAbandonedValue));

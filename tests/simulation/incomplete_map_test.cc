@@ -381,7 +381,8 @@ class MigratedOutdatedCopyTest : public IncompleteMapTest {
  protected:
   MigratedOutdatedCopyTest() { database.set_entry_format(2); }
 
-  Task<Result<ReconcileMapRequest::Response>> rebuild_after_upgrade(std::vector<Machine*> absent) {
+  Task<Result<ReconcileMapRequest::Response>> rebuild_after_upgrade(
+      const std::vector<Machine*>& absent) {
     database.set_entry_format(kMapFormatVersion);
     return rebuild_from(list_other_servers(absent));
   }
