@@ -33,7 +33,7 @@ DiskLog::DiskLog(const Layout& layout, IoScheduler& scheduler, Metadata& metadat
       is_enabled_(log != nullptr && scheduler.is_rotational()),
       writes_(metadata.get_index(), metadata.get_log_state().get_end_number()),
       bindings_(layout, metadata, log),
-      destager_(layout, scheduler, metadata, reader, writer.get_flusher(),
+      destager_(layout, scheduler, metadata, writer.get_flusher(),
                 [this] { return is_destaging_urgent(); }) {}
 
 Task<Result<void>> DiskLog::replay_frames() {
@@ -61,6 +61,7 @@ Task<Result<void>> DiskLog::replay_frames() {
   if (is_enabled_) {
     tasks_.spawn(run_bindings());
     tasks_.spawn(run_destaging());
+    tasks_.spawn(destager_.run_returns());
   }
   co_return {};
 }
