@@ -20,4 +20,4 @@ The idle read p99 of small, slow disks rises to 1.4 s, which lets the script of 
 
 On 90164d3d, `simulate --seed 250 --verbose` reports `block_index=0 changed under its session`. Connection 13 reads 8, connection 10 then writes 30 during a live migration,
 and the session of connection 13 reopens as connection 17 and reads 30. The disk engine has no part in the trace, so the product can have the same fault.
-It is not known whether the ownership rules or the monitor are wrong. Trace it before any further speed work.
+All three connections have the same token, so the write is the session's own, and the monitor is probably wrong. That is not confirmed. Trace it before any further speed work.
