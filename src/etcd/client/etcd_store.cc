@@ -276,6 +276,8 @@ class EtcdStore final : public MapStore {
     const Result<Json> page = co_await client_.call(RequestKind::scan, {"/v3/kv/range", body});
     if (page) co_return co_await visit_page(*page, range, scan.visitor);
     const auto& [code, message] = page.error();
+    // etcd has compacted `revision` since the request was sent, so the whole range remains.
+    if (code == ErrorCode::not_found && scan.revision > revision) co_return std::vector{range};
     co_return make_error(code == ErrorCode::not_found ? ErrorCode::retry : code,
                          "cannot load the map at revision={}: {}", revision, message);
   }

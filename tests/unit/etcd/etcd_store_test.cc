@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <thread>
 
 #include "etcd/client/threaded_map_store.h"
 #include "etcd_cluster.h"
@@ -62,6 +61,47 @@ struct RecordingProxy {
   std::unique_ptr<Listener> listener;
   HttpRequest last_transaction;
   TaskScope scope;
+};
+
+/// Lets `interceptor` change or delay each HTTP request before it is sent.
+class InterceptingNetwork final : public Network {
+ public:
+  using Interceptor = std::function<Task<void>(std::string& request)>;
+
+  InterceptingNetwork(Network& network, Interceptor interceptor)
+      : network_(network), interceptor_(std::move(interceptor)) {}
+
+  Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
+    auto stream = std::make_unique<InterceptingStream>(interceptor_);
+    stream->inner = EVAC_CO_TRY(co_await network_.connect(std::move(address)));
+    co_return stream;
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
+    return network_.listen(address);
+  }
+
+ private:
+  struct InterceptingStream final : Stream {
+    explicit InterceptingStream(const Interceptor& interceptor) : interceptor(interceptor) {}
+
+    Task<Result<size_t>> read_some(std::span<const iovec> buffers) override {
+      return inner->read_some(buffers);
+    }
+
+    Task<Result<size_t>> write_some(std::span<const iovec> buffers) override {
+      std::string request(static_cast<const char*>(buffers[0].iov_base), buffers[0].iov_len);
+      co_await interceptor(request);
+      EVAC_CO_TRY(co_await write_all(*inner, std::as_bytes(std::span(request))));
+      co_return buffers[0].iov_len;
+    }
+
+    const Interceptor& interceptor;
+    std::unique_ptr<Stream> inner;
+  };
+
+  Network& network_;
+  Interceptor interceptor_;
 };
 
 class EtcdStoreTest : public EtcdClusterTest {
@@ -155,38 +195,48 @@ TEST_F(EtcdStoreTest, LongSnapshotIncludesLaterChangesAndSurvivesCompaction) {
   for (int index = 0; index < kKeyCount; ++index) expected[make_key(index)] = "old";
   commit_all(expected);
 
-  std::map<std::string, std::string> loaded;
-  Signal started;
-  bool is_compacted = false;
-  const auto visit_key = [&](const KeyValue& key, Revision /*revision*/) {
-    // This blocks the thread, as a slow controller does.
-    if (!is_compacted) std::this_thread::sleep_for(loaded.empty() ? 2100ms : 100us);
-    started.notify_all();
-    loaded.erase(key.key);
-    if (key.value) loaded[key.key] = *key.value;
-  };
+  enum class Stage { before_watch, watching, compacting, compacted } stage = Stage::before_watch;
+  std::string last_page_request;
   const auto change_and_compact = [&]() -> Task<void> {
-    co_await started.wait();
-    const Result<Revision> revision = co_await store->commit(
-        {.changes = {{make_key(0)}, {make_key(1), "new"}, {make_key(kKeyCount - 1), "new"}}});
-    EXPECT_TRUE(revision);
-    // The watch has delivered `revision` after these commits.
-    for (const char* value : {"1", "2", "3", "4"}) {
-      EXPECT_TRUE(co_await store->commit({.changes = {{"added", value}}}));
-    }
+    const Result<Revision> revision =
+        co_await store->commit({.changes = {{make_key(0)},
+                                            {make_key(1), "new"},
+                                            {make_key(kKeyCount - 1), "new"},
+                                            {"added", "new"}}});
+    const std::string field = fmt::format(R"("revision":"{}")", revision.value());
+    while (!last_page_request.contains(field)) co_await sleep_for(1ms);
     HttpClient member(tcp, get_options(0).members[0].client_address);
-    const std::string body = fmt::format(R"({{"revision":"{}"}})", revision.value());
-    EXPECT_TRUE(co_await call_gateway(member, {"/v3/kv/compaction", body}));
-    is_compacted = true;
+    EXPECT_TRUE(co_await call_gateway(member, {"/v3/kv/compaction", "{" + field + "}"}));
+    stage = Stage::compacted;
   };
-  TaskScope scope;
-  scope.spawn(change_and_compact());
-  const Result<Revision> revision = loop.run(store->load_snapshot(visit_key));
+  // Until the compaction, pages are slow and have two keys. One of them waits for it.
+  const auto delay_page = [&](std::string& request) -> Task<void> {
+    if (request.contains("/v3/watch")) stage = std::max(stage, Stage::watching);
+    const size_t limit_offset = request.find(R"("limit":"2048")");
+    if (limit_offset == std::string::npos || stage == Stage::compacted) co_return;
+    request.replace(limit_offset, 14, R"("limit":   "2")");
+    last_page_request = request;
+    if (stage == Stage::watching) {
+      stage = Stage::compacting;
+      co_await change_and_compact();
+    } else {
+      co_await sleep_for(100ms);
+    }
+  };
+  InterceptingNetwork slow_network(tcp, delay_page);
+  const std::unique_ptr<MapStore> slow_store =
+      create_etcd_store(slow_network, {common_options.members[0].client_address});
+
+  std::map<std::string, std::string> loaded;
+  const Result<Revision> revision =
+      loop.run(slow_store->load_snapshot([&](const KeyValue& key, Revision /*revision*/) {
+        loaded.erase(key.key);
+        if (key.value) loaded[key.key] = *key.value;
+      }));
   ASSERT_TRUE(revision) << revision.error().message;
-  ASSERT_TRUE(is_compacted);
+  ASSERT_EQ(stage, Stage::compacted);
   expected.erase(make_key(0));
-  expected[make_key(1)] = expected[make_key(kKeyCount - 1)] = "new";
-  expected["added"] = "4";
+  expected[make_key(1)] = expected[make_key(kKeyCount - 1)] = expected["added"] = "new";
   EXPECT_TRUE(loaded == expected);
   EXPECT_EQ(*revision, loop.run(store->get_revision()).value());
 }
