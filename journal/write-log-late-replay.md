@@ -6,10 +6,12 @@ On a disk in use that took seconds: with three flash devices 40 s late, the purg
 
 | Option | Result |
 |---|---|
-| Cancel by frame number, as a drop does while the ring is present | The last number in a missing ring is unknown. A large bound would also cancel later frames unless the numbering skips it, and a checkpoint without bindings forgets the skip. |
-| One key-value record per extent, which lists the missing streams | Chosen. It precedes the operation in the journal, and needs no new record type. Stream ids are random, so a record that outlasts its binding cancels nothing. |
+| One key-value record per extent, which lists the missing streams | The first fix. A full record space or a backlogged journal refused the record, and the binding then ended as before. |
+| The same, exempt from those limits | Nothing would bound the checkpoint. |
+| Let the operation wait for the record | A drop is synchronous, and the record space can stay full. |
+| **Cancel by frame number, as a drop does while the ring is present** | The last number in a missing ring is unknown, so the bound is the maximum. It was first rejected because it would also cancel later frames. But a disk logs nothing while a ring is missing, so one rule suffices: cancellations end with the last binding. |
 
-If the record is refused because the record space is full or the journal is backlogged, the binding ends as before.
+The cancellation of a drop is part of its record. Each extent of a disk that logs reserves 32 bytes of the index for its cancellation, so none is ever refused.
 
 `accept-salvage` also ends the binding, so it is refused while the ring's host is open. Replaying into a store that is already serving
 would change blocks under replicas that have reported their contents, so the replay still needs a restart.

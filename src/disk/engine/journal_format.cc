@@ -4,8 +4,9 @@ namespace evac::store {
 
 void LogState::set_position(LogPosition new_position) {
   position = std::move(new_position);
-  std::erase_if(cancellations,
-                [&](const auto& element) { return element.second <= position.first_frame; });
+  std::erase_if(cancellations, [&](const auto& element) {
+    return position.bindings.empty() || element.second <= position.first_frame;
+  });
 }
 
 void LogState::cancel_frames(ExtentId extent, uint64_t end_number) {
@@ -20,7 +21,9 @@ bool LogState::is_replayed(ExtentId extent, uint64_t frame_number) const {
 
 uint64_t LogState::get_end_number() const {
   uint64_t number = position.first_frame;
-  for (const auto& [extent, end_number] : cancellations) number = std::max(number, end_number);
+  for (const auto& [extent, end_number] : cancellations) {
+    if (end_number != kAllFrames) number = std::max(number, end_number);
+  }
   return number;
 }
 

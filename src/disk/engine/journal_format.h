@@ -36,8 +36,8 @@ enum class RecordType : uint8_t {
   checkpoint_trim_range = 17,
   /// Sets `log_position`. The end of a checkpoint repeats it.
   log_position = 18,
-  /// Repeats the cancellation of a `drop` at the end of a checkpoint.
-  checkpoint_cancellation = 19,
+  /// Cancels frames like a `drop`. The end of a checkpoint repeats the cancellations of both.
+  cancellation = 19,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that
@@ -86,6 +86,10 @@ struct LogPosition {
 
 /// The frames of the write log that an opening replays.
 struct LogState {
+  /// Cancels the frames of missing rings, whose numbers are unknown. It ends with the last binding,
+  /// and the disk logs nothing until then.
+  static constexpr uint64_t kAllFrames = UINT64_MAX;
+
   void set_position(LogPosition new_position);
   void cancel_frames(ExtentId extent, uint64_t end_number);
   bool is_replayed(ExtentId extent, uint64_t frame_number) const;
@@ -93,7 +97,7 @@ struct LogState {
   uint64_t get_end_number() const;
 
   LogPosition position;
-  /// By dropped extent, the number below which its frames are not replayed.
+  /// By extent, the number below which its frames are not replayed.
   std::map<ExtentId, uint64_t> cancellations;
 };
 

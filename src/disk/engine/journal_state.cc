@@ -55,7 +55,7 @@ Result<void> RecordReplay::apply_record(const JournalRecord& record) {
     case RecordType::drop:
       state_.index.erase_extent(record.extent);
       [[fallthrough]];
-    case RecordType::checkpoint_cancellation:
+    case RecordType::cancellation:
       state_.log.cancel_frames(record.extent, record.frame_number);
       break;
     case RecordType::log_position:

@@ -11,6 +11,8 @@ constexpr uint64_t kTrimQuarters = 2;
 constexpr uint64_t kDataQuarters = 3;
 constexpr uint64_t kAllQuarters = 4;
 constexpr uint32_t kSlotsPerTrimRecord = 4;
+/// An upper bound of the encoding of a RecordType::cancellation.
+constexpr uint64_t kCancellationSize = 32;
 
 }  // namespace
 
@@ -102,14 +104,26 @@ JournalPosition Metadata::append_log_position(const LogPosition& position) {
   return journal_.append_record({.type = RecordType::log_position, .log_position = position});
 }
 
+void Metadata::cancel_all_frames(ExtentId extent) {
+  // The first write to an extent is direct, so one without entries has no frame.
+  if (index_.find_extent(extent) == nullptr) return;
+  log_state_.cancel_frames(extent, LogState::kAllFrames);
+  journal_.append_record(
+      {.type = RecordType::cancellation, .extent = extent, .frame_number = LogState::kAllFrames});
+}
+
+uint64_t Metadata::get_checkpoint_size() const {
+  return index_.get_checkpoint_size() + records_.get_checkpoint_size() +
+         log_state_.cancellations.size() * kCancellationSize;
+}
+
 std::optional<CheckpointCursor> Metadata::append_checkpoint_record(const CheckpointCursor& cursor) {
   std::optional<CheckpointCursor> next = checkpoint_builder_.append_next_record(cursor);
   if (next || log_state_.position.bindings.empty()) return next;
   journal_.append_record({.type = RecordType::log_position, .log_position = log_state_.position});
   for (const auto& [extent, end_number] : log_state_.cancellations) {
-    journal_.append_record({.type = RecordType::checkpoint_cancellation,
-                            .extent = extent,
-                            .frame_number = end_number});
+    journal_.append_record(
+        {.type = RecordType::cancellation, .extent = extent, .frame_number = end_number});
   }
   return std::nullopt;
 }
@@ -287,12 +301,16 @@ Result<void> Metadata::check_index_space(uint64_t quarter_count) const {
   const uint64_t pending_size = (pending_writes_.get_count() + claim_count_ + logged_write_count_) *
                                 BlockIndex::kMaximumCheckpointSizePerBlock;
   const uint64_t limit = journal_.get_index_size_limit() * quarter_count / kAllQuarters;
-  if (index_.get_checkpoint_size() >= limit) {
+  // Each extent reserves the space of its cancellation, which therefore is never refused.
+  const size_t cancellation_count =
+      log_state_.cancellations.size() + (reserves_cancellations_ ? index_.get_extents().size() : 0);
+  const uint64_t size = index_.get_checkpoint_size() + cancellation_count * kCancellationSize;
+  if (size >= limit) {
     return make_error(ErrorCode::no_space,
                       "the disk's index is full of trim records: index_bytes={} limit_bytes={}",
-                      index_.get_checkpoint_size(), limit);
+                      size, limit);
   }
-  if (index_.get_checkpoint_size() + pending_size >= limit) {
+  if (size + pending_size >= limit) {
     return make_error(ErrorCode::retry, "the index can be full after the pending commits");
   }
   return {};

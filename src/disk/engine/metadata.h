@@ -80,6 +80,10 @@ class Metadata final : private JournalWriter::Source {
   /// Includes the records that are not durable yet.
   const LogState& get_log_state() const { return log_state_; }
   JournalPosition append_log_position(const LogPosition& position);
+  /// Charges each extent the index space of one cancellation. A disk that logs must call it.
+  void reserve_cancellations() { reserves_cancellations_ = true; }
+  /// Appends a record by which no opening replays a frame of `extent` from the bound rings.
+  void cancel_all_frames(ExtentId extent);
   /// True if a commit has stored a block of the present join of `extent`, and with it all that
   /// preceded that block.
   bool has_durable_join(ExtentId extent) const {
@@ -106,9 +110,7 @@ class Metadata final : private JournalWriter::Source {
   };
 
   void complete_commit() override;
-  uint64_t get_checkpoint_size() const override {
-    return index_.get_checkpoint_size() + records_.get_checkpoint_size();
-  }
+  uint64_t get_checkpoint_size() const override;
   std::optional<CheckpointCursor> append_checkpoint_record(const CheckpointCursor& cursor) override;
 
   /// Succeeds while the index is below `quarter_count` quarters of its limit.
@@ -135,6 +137,7 @@ class Metadata final : private JournalWriter::Source {
   uint32_t claim_count_ = 0;
   uint32_t logged_write_count_ = 0;
   LogState log_state_;
+  bool reserves_cancellations_ = false;
   PendingWrites pending_writes_;
   std::deque<PendingFloor> pending_floors_;
   std::deque<PendingDrop> pending_drops_;

@@ -216,7 +216,28 @@ TEST_F(WriteLogTest, DropWithFullRecordSpaceKeepsLateFramesOfOtherExtents) {
   disks[kFlash].is_absent = false;
   restart();
   EXPECT_EQ(get_store().get_block_info(make_extent(1), 0).version, Version{});
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(get_info(0).version.minor, 6));
+  EXPECT_EQ(get_info(0).version.minor, 6);
+}
+
+TEST_F(WriteLogTest, CancellationsOfFullIndexFitInCheckpoint) {
+  log_write(make_data_block(0, 6));
+  uint32_t extent_count = 1;
+  while (write(0, make_zero_block(0, 2), make_extent(extent_count))) ++extent_count;
+  log_write(make_data_block(0, 7));
+  disks[kFlash].is_absent = true;
+  restart();
+  for (uint32_t index = 1; index < extent_count; ++index) {
+    get_store().drop_extent(make_extent(index));
+  }
+  // These commits include a checkpoint.
+  for (int count = 0; count < 80; ++count) {
+    ASSERT_TRUE(get_store().get_records().put_record("counter", std::to_string(count)));
+    ASSERT_TRUE(runtime.run(get_store().get_records().commit_records()));
+  }
+  disks[kFlash].is_absent = false;
+  restart();
+  EXPECT_EQ(get_store().list_extents(), std::vector{make_extent(0)});
+  EXPECT_EQ(get_info(0).version.minor, 7);
 }
 
 TEST_F(WriteLogTest, ReportsLateRingUntilItIsReplayed) {

@@ -34,12 +34,13 @@ DiskLog::DiskLog(const Layout& layout, IoScheduler& scheduler, Metadata& metadat
       writes_(metadata.get_index(), metadata.get_log_state().get_end_number()),
       bindings_(layout, metadata, log),
       destager_(layout, scheduler, metadata, reader, writer.get_flusher(),
-                [this] { return is_destaging_urgent(); }) {}
+                [this] { return is_destaging_urgent(); }) {
+  if (is_enabled_) metadata_.reserve_cancellations();
+}
 
 Task<Result<void>> DiskLog::replay_frames() {
   if (!metadata_.get_log_state().position.bindings.empty()) {
-    ReplayedFrames replayed =
-        co_await fetch_logged_frames(metadata_.get_log_state(), bindings_, log_);
+    ReplayedFrames replayed = co_await fetch_logged_frames(metadata_.get_log_state(), log_);
     opening_positions_ = std::move(replayed.positions);
     statistics_.has_lost_log = replayed.has_lost_ring;
     if (replayed.has_lost_ring) {
@@ -335,7 +336,7 @@ bool DiskLog::has_incomplete_write(ExtentId extent, Version highest_version,
 }
 
 Task<Result<void>> DiskLog::run_after_frames(Scope scope, Task<Result<void>> operation) {
-  bindings_.cancel_missing_frames(scope.extent);
+  if (bindings_.has_missing_ring()) metadata_.cancel_all_frames(scope.extent);
   co_return co_await run_after_release(scope, find_end_number(scope), std::move(operation));
 }
 
@@ -382,8 +383,8 @@ Task<Result<void>> DiskLog::wait_for_release(uint64_t end_number) {
 }
 
 uint64_t DiskLog::drop_frames(ExtentId extent) {
-  if (metadata_.has_records(extent)) bindings_.cancel_missing_frames(extent);
   for (Barrier& barrier : barriers_) barrier.is_dropped |= barrier.scope.extent == extent;
+  if (bindings_.has_missing_ring() && metadata_.has_records(extent)) return LogState::kAllFrames;
   if (!writes_.drop_frames(extent)) return 0;
   has_unreleased_frame_ = true;
   for (Frame& frame : writes_.get_frames()) {

@@ -7,14 +7,6 @@ namespace {
 
 /// Keeps a CommitPosition within a RuntimeFile.
 constexpr size_t kMaximumBindingCount = 6;
-/// The value of such a record lists the cancelled streams, so it never affects a later binding.
-constexpr std::string_view kCancellationPrefix = "log-cancelled/";
-
-std::string make_cancellation_key(ExtentId extent) {
-  return fmt::format("{}{}", kCancellationPrefix, extent);
-}
-
-std::string format_cancelled_stream(uint64_t stream) { return fmt::format("{:016x},", stream); }
 
 }  // namespace
 
@@ -38,7 +30,6 @@ Task<Result<void>> LogBindings::end_replay(std::vector<LogBinding> missing) {
   EVAC_CO_TRY(co_await metadata_.get_journal().commit(
       metadata_.append_log_position({std::move(missing), get_first_frame()})));
   if (log_ != nullptr) log_->set_streams(layout_.uuid, std::move(streams));
-  if (!has_missing_ring_) erase_cancellations();
   co_return {};
 }
 
@@ -52,34 +43,8 @@ bool LogBindings::has_late_ring() const {
 void LogBindings::abandon_missing_rings() {
   if (!std::exchange(has_missing_ring_, false)) return;
   append_position(get_first_frame());
-  erase_cancellations();
   metadata_.get_journal().request_commit();
   publish_streams();
-}
-
-void LogBindings::cancel_missing_frames(ExtentId extent) {
-  if (!has_missing_ring_) return;
-  std::string streams;
-  for (const LogBinding& binding : metadata_.get_log_state().position.bindings) {
-    streams += format_cancelled_stream(binding.stream);
-  }
-  if (!metadata_.get_records().put_record(make_cancellation_key(extent), std::move(streams))) {
-    abandon_missing_rings();
-  }
-}
-
-bool LogBindings::are_frames_cancelled(ExtentId extent, uint64_t stream) const {
-  const RecordStore::Records& records = metadata_.get_records().list_records();
-  const auto record = records.find(make_cancellation_key(extent));
-  return record != records.end() && record->second.contains(format_cancelled_stream(stream));
-}
-
-void LogBindings::erase_cancellations() {
-  const RecordStore::Records& records = metadata_.get_records().list_records();
-  for (auto record = records.lower_bound(kCancellationPrefix);
-       record != records.end() && record->first.starts_with(kCancellationPrefix);) {
-    metadata_.get_records().erase_record((record++)->first);
-  }
 }
 
 LogBindings::Binding* LogBindings::find_binding(uint64_t stream) {

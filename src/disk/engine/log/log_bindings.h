@@ -47,11 +47,6 @@ class LogBindings {
   bool has_late_ring() const;
   /// Appends a position without the missing rings, so that no opening replays them.
   void abandon_missing_rings();
-  /// Appends a record by which no opening replays the frames of `extent` from the missing rings.
-  /// Abandons those rings if the record is refused.
-  void cancel_missing_frames(ExtentId extent);
-  /// True if such a record has cancelled the frames of `extent` in `stream`.
-  bool are_frames_cancelled(ExtentId extent, uint64_t stream) const;
 
   size_t get_count() const { return bindings_.size(); }
   Binding* find_binding(uint64_t stream);
@@ -72,8 +67,6 @@ class LogBindings {
  private:
   /// Appends the replay position `first_frame` with the present bindings.
   JournalPosition append_position(uint64_t first_frame);
-  /// Precondition: a position without the missing rings has been appended.
-  void erase_cancellations();
   bool is_active(const Binding& binding) const;
   uint64_t get_first_frame() const { return metadata_.get_log_state().position.first_frame; }
   Task<void> bind_stream(std::shared_ptr<RingHandle> ring, uint64_t stream);

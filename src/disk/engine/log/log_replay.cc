@@ -28,8 +28,7 @@ Task<std::optional<RecoveredStream>> fetch_stream(LogBinding binding, WriteLog& 
 
 }  // namespace
 
-Task<ReplayedFrames> fetch_logged_frames(LogState state, const LogBindings& bindings,
-                                         WriteLog* log) {
+Task<ReplayedFrames> fetch_logged_frames(LogState state, WriteLog* log) {
   TimePoint start_time = get_now();
   ReplayedFrames frames;
   for (const LogBinding& binding : state.position.bindings) {
@@ -44,8 +43,7 @@ Task<ReplayedFrames> fetch_logged_frames(LogState state, const LogBindings& bind
     StreamPosition position{binding.stream, binding.first_frame};
     for (LoggedBlock& logged : stream.blocks) {
       position.end_number = std::max(position.end_number, logged.number + 1);
-      if (logged.number >= binding.first_frame && state.is_replayed(logged.extent, logged.number) &&
-          !bindings.are_frames_cancelled(logged.extent, binding.stream)) {
+      if (logged.number >= binding.first_frame && state.is_replayed(logged.extent, logged.number)) {
         frames.blocks.push_back(std::move(logged));
       }
     }

@@ -3,7 +3,6 @@
 #include "disk/engine/commit_position.h"
 #include "disk/engine/journal_format.h"
 #include "disk/engine/log/frame_format.h"
-#include "disk/engine/log/log_bindings.h"
 #include "disk/engine/log/write_log.h"
 
 namespace evac::store {
@@ -21,7 +20,6 @@ struct ReplayedFrames {
 
 /// Waits for the rings that `state` names, and returns the frames that the journal lacks. `log` is
 /// null if the store has no write log, which loses all rings.
-Task<ReplayedFrames> fetch_logged_frames(LogState state, const LogBindings& bindings,
-                                         WriteLog* log);
+Task<ReplayedFrames> fetch_logged_frames(LogState state, WriteLog* log);
 
 }  // namespace evac::store
