@@ -31,6 +31,10 @@ enum class Epoch : uint64_t { none = 0, first = 1 };
 enum class Revision : uint64_t { none = 0 };
 /// Identifies a writer of an ordinary volume. A higher generation fences all lower ones.
 enum class Generation : uint64_t { none = 0 };
+/// Orders the writes of a volume among its snapshots. A disk keeps one version of a block in each.
+enum class Layer : uint64_t { base = 0 };
+/// A read with this limit includes all layers. No write has this layer.
+inline constexpr Layer kHeadLimit{UINT64_MAX};
 
 /// A random identifier of a cluster or a physical disk.
 struct Uuid {
@@ -128,6 +132,7 @@ inline auto format_as(VolumeId value) { return std::to_underlying(value); }
 inline auto format_as(Epoch value) { return std::to_underlying(value); }
 inline auto format_as(Revision value) { return std::to_underlying(value); }
 inline auto format_as(Generation value) { return std::to_underlying(value); }
+inline auto format_as(Layer value) { return std::to_underlying(value); }
 
 /// Base of the fmt formatters that take no format specification.
 struct PlainFormatter {

@@ -22,6 +22,7 @@ struct Block {
   Buffer data;
   /// compute_hash of `data`. It is 0 in a block that was written before format 3.
   uint64_t hash = 0;
+  Layer layer = Layer::base;
 };
 
 /// A range of bytes that starts within a block, and can extend into the following ones.
@@ -75,6 +76,7 @@ struct BlockInfo {
   uint32_t index = 0;
   Version version;
   BlockState state = BlockState::zero;
+  Layer layer = Layer::base;
 };
 
 /// The blocks in [first_index, end_index), which one trim record has set to zeros.
@@ -91,6 +93,15 @@ struct RangeTable {
   std::vector<ZeroRange> zero_ranges;
 };
 
+/// Like the fields of ExtentSummary, for the records below the heads of an extent's blocks.
+struct RetainedSummary {
+  bool operator==(const RetainedSummary&) const = default;
+
+  uint64_t digest = 0;
+  uint32_t data_block_count = 0;
+  uint32_t corrupt_block_count = 0;
+};
+
 struct ExtentSummary {
   static constexpr size_t kPositionalFieldCount = 3;
 
@@ -101,6 +112,7 @@ struct ExtentSummary {
   uint32_t corrupt_block_count = 0;
   /// A block without a record reads as zeros at this version.
   Version version_floor;
+  RetainedSummary retained;
 };
 
 /// An extent that has records of zero blocks, which a version floor can replace.

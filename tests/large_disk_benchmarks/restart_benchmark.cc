@@ -89,7 +89,7 @@ class JournalGenerator {
                               static_cast<uint32_t>(number % kExtentBlocks)};
     const uint32_t slot = metadata_.find_slot(key, store::Placement::clustered).value();
     metadata_.complete_claim(
-        metadata_.claim_slot(key, {version, slot}, SpaceClass::client).value());
+        metadata_.claim_slot({key, {version, slot}}, SpaceClass::client).value());
   }
 
   Task<void> commit_records() {

@@ -47,6 +47,12 @@ std::vector<ZeroRange> list_zero_ranges(const ExtentIndex& entries, uint32_t fir
 
 }  // namespace
 
+BlockInfo describe_version(uint32_t index, const StoredVersion& stored) {
+  const BlockState data_state = stored.is_corrupt ? BlockState::corrupt : BlockState::data;
+  return {index, stored.entry.version, stored.entry.has_data() ? data_state : BlockState::zero,
+          stored.layer};
+}
+
 std::vector<ExtentId> BlockIndex::list_extents() const {
   std::vector<ExtentId> extents;
   extents.reserve(extents_.size());
@@ -85,7 +91,10 @@ void BlockIndex::update_extent(ExtentId extent, const auto& change) {
 }
 
 IndexEntry BlockIndex::set_entry(BlockKey key, IndexEntry entry) {
-  if (!entry.has_data() && entry.version <= get_floor(key.extent)) entry = {};
+  if (!entry.has_data() && entry.version <= get_floor(key.extent) &&
+      layers_.get_head_layer(key) == Layer::base) {
+    entry = {};
+  }
   IndexEntry previous;
   update_extent(key.extent,
                 [&](ExtentIndex& entries) { previous = entries.set_entry(key.index, entry); });
@@ -112,6 +121,72 @@ Version BlockIndex::get_slot_version(BlockKey key) const {
 void BlockIndex::set_slot_version(BlockKey key, Version version) {
   update_extent(key.extent,
                 [&](ExtentIndex& entries) { entries.set_slot_version(key.index, version); });
+}
+
+StoredVersion BlockIndex::get_head(BlockKey key) const {
+  const ExtentIndex* entries = find_extent(key.extent);
+  if (entries == nullptr) return {};
+  return {layers_.get_head_layer(key), entries->get_entry(key.index),
+          entries->find_slot_version(key.index), is_corrupt(key)};
+}
+
+void BlockIndex::set_head(BlockKey key, const StoredVersion& head) {
+  set_entry(key, head.entry);
+  if (head.slot_version) set_slot_version(key, *head.slot_version);
+  set_corrupt(key, head.is_corrupt);
+}
+
+StoredVersion BlockIndex::get_version(VersionKey key) const {
+  const StoredVersion head = get_head(key.block);
+  const StoredVersion* const stored =
+      head.layer <= key.limit ? &head
+                              : find_version(layers_.find_block(key.block)->retained, key.limit);
+  if (stored != nullptr && stored->entry.version != Version{}) return *stored;
+  return {.entry = {get_floor(key.block.extent)}};
+}
+
+VersionChain BlockIndex::get_chain(BlockKey key) const {
+  VersionChain chain;
+  if (const BlockLayers* layers = layers_.find_block(key)) {
+    chain.assign(layers->retained.begin(), layers->retained.end());
+  }
+  if (const StoredVersion head = get_head(key); head.entry.version != Version{}) {
+    chain.push_back(head);
+  }
+  return chain;
+}
+
+void BlockIndex::apply_layer_change(ExtentId extent, const LayerChange& change) {
+  const BlockKey key{extent, change.index};
+  const VersionChain previous = get_chain(key);
+  const auto decode_record = [&](const LayerRecord& record) {
+    StoredVersion stored = record.decode();
+    const StoredVersion* const owner = find_slot_owner(previous, stored.entry.slot);
+    stored.is_corrupt = stored.entry.slot == kLostSlot || (owner != nullptr && owner->is_corrupt);
+    return stored;
+  };
+  const BlockLayers* const layers = layers_.find_block(key);
+  auto retained = layers != nullptr ? layers->retained : std::vector<StoredVersion>();
+  std::erase_if(retained, [&](const StoredVersion& stored) {
+    return (change.first_erased_layer <= stored.layer && stored.layer < change.end_erased_layer) ||
+           std::ranges::count(change.retained, stored.layer, &LayerRecord::layer) > 0;
+  });
+  for (const LayerRecord& record : change.retained) {
+    retained.insert(std::ranges::upper_bound(retained, record.layer, {}, &StoredVersion::layer),
+                    decode_record(record));
+  }
+  const StoredVersion head = change.head ? decode_record(*change.head) : get_head(key);
+  layers_.set_block(key, head, std::move(retained));
+  set_head(key, head);
+}
+
+void BlockIndex::set_version_corrupt(VersionKey key, bool is_corrupt) {
+  if (layers_.get_head_layer(key.block) <= key.limit) return set_corrupt(key.block, is_corrupt);
+  std::vector<StoredVersion> retained = layers_.find_block(key.block)->retained;
+  const StoredVersion* const stored = find_version(retained, key.limit);
+  EVAC_CHECK(stored != nullptr);
+  retained[stored - retained.data()].is_corrupt = is_corrupt;
+  layers_.set_block(key.block, get_head(key.block), std::move(retained));
 }
 
 ReplicaJoin BlockIndex::get_join(ExtentId extent) const {
@@ -202,7 +277,15 @@ void BlockIndex::raise_floor(ExtentId extent, Version floor) {
   erase_floor(extent);
   const auto position = floors_.emplace(extent, floor).first;
   checkpoint_size_ += get_floor_checkpoint_size(floors_, position);
+  // Without such a trim record, the block would read as a retained version.
+  std::vector<std::pair<BlockKey, IndexEntry>> layered_trims;
+  for (const auto& [key, layers] : layers_.get_extent_blocks(extent)) {
+    if (const IndexEntry entry = get_head(key).entry; entry.is_trim_record()) {
+      layered_trims.emplace_back(key, entry);
+    }
+  }
   update_extent(extent, [&](ExtentIndex& entries) { entries.erase_trim_records(floor); });
+  set_entries(layered_trims);
 }
 
 void BlockIndex::erase_floor(ExtentId extent) {
@@ -228,6 +311,7 @@ void BlockIndex::erase_extent(ExtentId extent) {
   set_join(extent, {});
   update_extent(extent, [](ExtentIndex& entries) { entries = {}; });
   corrupt_blocks_.erase(extent);
+  layers_.erase_extent(extent);
 }
 
 bool BlockIndex::is_corrupt(BlockKey key) const {
@@ -246,8 +330,8 @@ void BlockIndex::set_corrupt(BlockKey key, bool is_corrupt) {
 
 std::vector<ExtentId> BlockIndex::list_corrupt_extents() const {
   std::vector<ExtentId> extents;
-  extents.reserve(corrupt_blocks_.size());
-  for (const auto& [extent, indices] : corrupt_blocks_) extents.push_back(extent);
+  std::ranges::set_union(std::views::keys(corrupt_blocks_), layers_.list_corrupt_extents(),
+                         std::back_inserter(extents));
   return extents;
 }
 
@@ -259,12 +343,13 @@ ExtentSummary BlockIndex::get_summary(ExtentId extent) const {
   const auto corrupt = corrupt_blocks_.find(extent);
   return {entries->get_digest() + floor_digest, entries->get_data_block_count(),
           corrupt == corrupt_blocks_.end() ? 0 : static_cast<uint32_t>(corrupt->second.size()),
-          floor};
+          floor, layers_.get_summary(extent)};
 }
 
 BlockInfo BlockIndex::make_block_info(BlockKey key, IndexEntry entry) const {
-  if (!entry.has_data()) return {key.index, entry.version, BlockState::zero};
-  return {key.index, entry.version, is_corrupt(key) ? BlockState::corrupt : BlockState::data};
+  return describe_version(key.index, {.layer = layers_.get_head_layer(key),
+                                      .entry = entry,
+                                      .is_corrupt = entry.has_data() && is_corrupt(key)});
 }
 
 BlockInfo BlockIndex::get_block_info(BlockKey key) const {

@@ -6,24 +6,17 @@
 #include <vector>
 
 #include "disk/engine/extent_index.h"
+#include "disk/engine/layer_index.h"
 #include "map/replica_join.h"
 #include "protocol/block.h"
 
 namespace evac::store {
 
-struct BlockKey {
-  ExtentId extent;
-  uint32_t index = 0;
-
-  auto operator<=>(const BlockKey&) const = default;
-};
-
-inline size_t hash_value(BlockKey key) {
-  return hash_value(key.extent) ^ (size_t{key.index} << 20U);
-}
+BlockInfo describe_version(uint32_t index, const StoredVersion& stored);
 
 /// The version and slot of every written block of a disk, the version floors, the joins and the
-/// corrupt marks. It holds no trim record at or below the floor of its extent.
+/// corrupt marks. It holds no trim record of a head in Layer::base at or below the floor of its
+/// extent. A method that takes a BlockKey refers to the head.
 class BlockIndex {
  public:
   /// Omits the extents that have only a floor.
@@ -57,6 +50,14 @@ class BlockIndex {
   std::optional<PackedGroup> pack_group(BlockKey key) const;
   void erase_extent(ExtentId extent);
 
+  const LayerIndex& get_layers() const { return layers_; }
+  /// Returns zeros at the floor if the block has no record up to the limit.
+  StoredVersion get_version(VersionKey key) const;
+  VersionChain get_chain(BlockKey key) const;
+  /// A record that keeps its slot keeps its corrupt mark.
+  void apply_layer_change(ExtentId extent, const LayerChange& change);
+  void set_version_corrupt(VersionKey key, bool is_corrupt);
+
   /// Omits the extents whose join has the default value.
   const std::map<ExtentId, ReplicaJoin>& get_joins() const { return joins_; }
   ReplicaJoin get_join(ExtentId extent) const;
@@ -77,9 +78,12 @@ class BlockIndex {
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
   RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
 
-  uint64_t get_data_block_count() const { return data_block_count_; }
+  /// Includes the retained ones.
+  uint64_t get_data_block_count() const {
+    return data_block_count_ + layers_.get_data_block_count();
+  }
   /// An upper bound of the journal payload that a checkpoint of the index takes.
-  uint64_t get_checkpoint_size() const { return checkpoint_size_; }
+  uint64_t get_checkpoint_size() const { return checkpoint_size_ + layers_.get_checkpoint_size(); }
   /// The most that one block adds to get_checkpoint_size().
   static constexpr uint64_t kMaximumCheckpointSizePerBlock = 46;
 
@@ -88,6 +92,9 @@ class BlockIndex {
   /// Calls `change(ExtentIndex&)`, and updates the totals of the disk.
   void update_extent(ExtentId extent, const auto& change);
   void erase_floor(ExtentId extent);
+  /// Returns version 0 for a block without a record.
+  StoredVersion get_head(BlockKey key) const;
+  void set_head(BlockKey key, const StoredVersion& head);
 
   std::map<ExtentId, ExtentIndex> extents_;
   /// The elements of `extents_` again, for lookups without a cache miss at each level of the tree.
@@ -95,6 +102,7 @@ class BlockIndex {
   std::map<ExtentId, Version> floors_;
   std::map<ExtentId, ReplicaJoin> joins_;
   std::map<ExtentId, std::set<uint32_t>> corrupt_blocks_;
+  LayerIndex layers_;
   uint64_t data_block_count_ = 0;
   uint64_t trim_record_count_ = 0;
   uint64_t checkpoint_size_ = 0;

@@ -52,13 +52,13 @@ Task<Result<void>> acquire_and_read(IoStream& stream, uint64_t offset, Buffer de
 
 }  // namespace
 
-std::optional<Block> BlockReader::parse_slot(BlockKey key, IndexEntry entry,
+std::optional<Block> BlockReader::parse_slot(VersionKey key, IndexEntry entry,
                                              const Buffer& slot) const {
   const auto header = slot.empty() ? std::nullopt : parse_slot_header(layout_.uuid, slot);
-  if (!header || header->key != key) return std::nullopt;
+  if (!header || header->key != key.block) return std::nullopt;
   // Any other version is that of a reused slot, or of one whose last write the drive has lost.
   if (header->version != entry.version &&
-      (get_entry(key) != entry || header->version != metadata_.get_index().get_slot_version(key))) {
+      (get_entry(key) != entry || header->version != get_version(key).get_slot_version())) {
     return std::nullopt;
   }
   Block block = get_slot_block(*header, slot);
@@ -68,14 +68,14 @@ std::optional<Block> BlockReader::parse_slot(BlockKey key, IndexEntry entry,
   return block;
 }
 
-Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
+Task<Result<Block>> BlockReader::read_block(VersionKey key, IoPriority priority,
                                             std::function<void()> on_start) {
-  if (key.index >= layout_.extent_blocks) {
+  if (key.block.index >= layout_.extent_blocks) {
     co_return make_error(ErrorCode::invalid_argument,
-                         "block index={} is not below extent_blocks={}", key.index,
+                         "block index={} is not below extent_blocks={}", key.block.index,
                          layout_.extent_blocks);
   }
-  IoStream stream(scheduler_, priority, IoKind::read, key.extent.volume);
+  IoStream stream(scheduler_, priority, IoKind::read, key.block.extent.volume);
   const auto report_start = [&] {
     if (on_start) std::exchange(on_start, {})();
   };
@@ -85,7 +85,10 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
     const IndexEntry entry = get_entry(key);
     if (!is_queued || !needs_device_read(key)) {
       report_start();
-      if (!entry.has_data()) co_return Block{key.index, entry.version};
+      if (!entry.has_data()) {
+        co_return Block{
+            .index = key.block.index, .version = entry.version, .layer = get_version(key).layer};
+      }
     } else if (PendingRead* other = find_pending_read(entry.slot, 1)) {
       stream.release();
       auto block = parse_slot(key, entry, co_await other->wait_for_slot(entry.slot));
@@ -98,13 +101,13 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
       if (get_entry(key) != entry || metadata_.get_journal().has_failed()) continue;
     }
     co_return make_error(ErrorCode::corrupt,
-                         "the block is unreadable: extent={} index={} version={}", key.extent,
-                         key.index, entry.version);
+                         "the block is unreadable: extent={} index={} version={}", key.block.extent,
+                         key.block.index, entry.version);
   }
   co_return make_error(ErrorCode::io_error, "the disk has failed: disk_uuid={}", layout_.uuid);
 }
 
-Task<std::optional<Block>> BlockReader::read_slot(IoStream& stream, BlockKey key,
+Task<std::optional<Block>> BlockReader::read_slot(IoStream& stream, VersionKey key,
                                                   IndexEntry entry) {
   PendingRead pending(pending_reads_, entry.slot, 1);
   RetryPolicy retries;
@@ -163,11 +166,11 @@ Task<void> BlockReader::acquire_stream(IoStream& stream, IoPriority priority) co
   }
 }
 
-bool BlockReader::needs_device_read(BlockKey key) const {
+bool BlockReader::needs_device_read(VersionKey key) const {
   if (!get_entry(key).has_slot()) return false;
   const std::optional<Duration> duration = get_read_error_duration(key);
   if (!duration) return true;
-  const ReadErrors& errors = read_errors_.at(key);
+  const ReadErrors& errors = read_errors_.at(get_record_key(key));
   return !errors.is_slow || get_now() >= errors.last_time + std::max(*duration, kFirstRereadDelay);
 }
 
@@ -183,39 +186,42 @@ PendingRead* BlockReader::find_pending_read(uint32_t first_slot, uint32_t slot_c
   return nullptr;
 }
 
-void BlockReader::mark_corrupt(BlockKey key, bool has_stored_damage, bool is_slow) {
+void BlockReader::mark_corrupt(VersionKey key, bool has_stored_damage, bool is_slow) {
   if (has_stored_damage) {
-    read_errors_.erase(key);
+    read_errors_.erase(get_record_key(key));
   } else if (get_read_error_duration(key)) {
-    read_errors_.at(key).last_time = get_now();
-    read_errors_.at(key).is_slow = is_slow;
-  } else if (!metadata_.get_index().is_corrupt(key)) {
+    read_errors_.at(get_record_key(key)).last_time = get_now();
+    read_errors_.at(get_record_key(key)).is_slow = is_slow;
+  } else if (!get_version(key).is_corrupt) {
     if (read_errors_.size() >= 2 * retained_read_error_count_) erase_expired_read_errors();
-    read_errors_[key] = {get_entry(key), get_now(), get_now(), is_slow};
+    read_errors_[get_record_key(key)] = {get_entry(key), get_now(), get_now(), is_slow};
   }
   metadata_.set_corrupt(key, true);
 }
 
 void BlockReader::erase_expired_read_errors() {
-  std::erase_if(read_errors_,
-                [&](const auto& element) { return !get_read_error_duration(element.first); });
+  std::erase_if(read_errors_, [&](const auto& element) {
+    return get_record_key(element.first) != element.first ||
+           !get_read_error_duration(element.first);
+  });
   retained_read_error_count_ = read_errors_.size();
 }
 
-std::optional<Duration> BlockReader::get_read_error_duration(BlockKey key) const {
-  const auto found = read_errors_.find(key);
+std::optional<Duration> BlockReader::get_read_error_duration(VersionKey key) const {
+  const auto found = read_errors_.find(get_record_key(key));
   if (found == read_errors_.end() || found->second.entry != get_entry(key) ||
-      !metadata_.get_index().is_corrupt(key)) {
+      !get_version(key).is_corrupt) {
     return std::nullopt;
   }
   return found->second.last_time - found->second.first_time;
 }
 
-std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot) {
+std::optional<Block> BlockReader::verify_slot(VersionKey key, IndexEntry entry,
+                                              const Buffer& slot) {
   std::optional<Block> block = parse_slot(key, entry, slot);
   if (block) report_wrong_data_(false);
   if (get_entry(key) != entry) return block;
-  if (!metadata_.get_index().is_corrupt(key)) {
+  if (!get_version(key).is_corrupt) {
     if (!block) scheduler_.count_checksum_error();
   } else if (block) {
     metadata_.set_corrupt(key, false);
@@ -224,12 +230,12 @@ std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, co
 }
 
 Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                                  IoPriority priority,
+                                                  Layer limit, IoPriority priority,
                                                   std::function<void()> on_start) {
   std::vector<std::optional<Block>> results(indices.size());
   std::vector<Target> targets;
   for (size_t position = 0; position < indices.size(); ++position) {
-    const BlockKey key{extent, indices[position]};
+    const VersionKey key{{extent, indices[position]}, limit};
     if (const IndexEntry entry = get_entry(key); entry.has_slot()) {
       targets.push_back({key, entry, &results[position]});
     }
@@ -242,7 +248,8 @@ Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<u
   for (size_t position = 0; position < indices.size(); ++position) {
     if (results[position]) {
       blocks.push_back(std::move(*results[position]));
-    } else if (Result<Block> block = co_await read_block({extent, indices[position]}, priority)) {
+    } else if (Result<Block> block =
+                   co_await read_block({{extent, indices[position]}, limit}, priority)) {
       blocks.push_back(std::move(*block));
     }
   }
@@ -279,7 +286,7 @@ BlockReader::Chunk BlockReader::plan_chunk(std::span<const Target> targets,
 
 Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority,
                                      std::function<void()> on_start) {
-  IoStream stream(scheduler_, priority, IoKind::read, targets[0].key.extent.volume);
+  IoStream stream(scheduler_, priority, IoKind::read, targets[0].key.block.extent.volume);
   // A client's blocks can wait in a connection, where each would pin a whole slab.
   BatchAllocator allocator(priority == IoPriority::client ? 0 : targets.size() * kSlotSize);
   for (bool has_waited = false; !metadata_.get_journal().has_failed();) {

@@ -20,13 +20,13 @@ class BlockReader {
         report_wrong_data_(std::move(report_wrong_data)) {}
 
   /// Implements BlockIo::read_block.
-  Task<Result<Block>> read_block(BlockKey key, IoPriority priority,
+  Task<Result<Block>> read_block(VersionKey key, IoPriority priority,
                                  std::function<void()> on_start = {});
   /// Implements BlockIo::read_blocks. The result has the order of `indices`.
-  Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
+  Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices, Layer limit,
                                        IoPriority priority, std::function<void()> on_start);
   /// Implements BlockIo::get_read_error_duration.
-  std::optional<Duration> get_read_error_duration(BlockKey key) const;
+  std::optional<Duration> get_read_error_duration(VersionKey key) const;
   /// The failed requests that only located or repeated a bad sector, which counts as one error.
   uint64_t get_repeated_error_count() const { return repeated_error_count_; }
 
@@ -38,7 +38,7 @@ class BlockReader {
     bool is_slow = false;
   };
   struct Target {
-    BlockKey key;
+    VersionKey key;
     IndexEntry entry;
     std::optional<Block>* result = nullptr;
   };
@@ -49,23 +49,26 @@ class BlockReader {
     size_t target_count = 0;
   };
 
-  IndexEntry get_entry(BlockKey key) const { return metadata_.get_index().get_entry(key); }
+  StoredVersion get_version(VersionKey key) const { return metadata_.get_index().get_version(key); }
+  IndexEntry get_entry(VersionKey key) const { return get_version(key).entry; }
+  /// Returns the same key for all limits that select one record.
+  VersionKey get_record_key(VersionKey key) const { return {key.block, get_version(key).layer}; }
   Task<void> acquire_stream(IoStream& stream, IoPriority priority) const;
   /// False for a block without a slot, and for a while after a bad sector has been found in it.
-  bool needs_device_read(BlockKey key) const;
+  bool needs_device_read(VersionKey key) const;
   bool is_suspect(uint32_t slot) const {
     return slot < suspect_slots_.size() && suspect_slots_[slot];
   }
   void mark_suspect(uint32_t first_slot, uint32_t slot_count);
   PendingRead* find_pending_read(uint32_t first_slot, uint32_t slot_count);
   /// Reads the slot of `entry` with retries on an acquired `stream`, and marks it if it is corrupt.
-  Task<std::optional<Block>> read_slot(IoStream& stream, BlockKey key, IndexEntry entry);
-  void mark_corrupt(BlockKey key, bool has_stored_damage, bool is_slow);
+  Task<std::optional<Block>> read_slot(IoStream& stream, VersionKey key, IndexEntry entry);
+  void mark_corrupt(VersionKey key, bool has_stored_damage, bool is_slow);
   void erase_expired_read_errors();
   /// Returns the block if `slot` holds `entry`.
-  std::optional<Block> parse_slot(BlockKey key, IndexEntry entry, const Buffer& slot) const;
+  std::optional<Block> parse_slot(VersionKey key, IndexEntry entry, const Buffer& slot) const;
   /// Like parse_slot, and counts a checksum error if it should.
-  std::optional<Block> verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot);
+  std::optional<Block> verify_slot(VersionKey key, IndexEntry entry, const Buffer& slot);
   /// Plans the next request for `targets`, which are sorted by slot. The first is not suspect.
   Chunk plan_chunk(std::span<const Target> targets, uint32_t chunk_slots) const;
   /// Makes one attempt at each target, of which there is at least one.
@@ -77,7 +80,7 @@ class BlockReader {
   Metadata& metadata_;
   std::function<void(bool)> report_wrong_data_;
   /// The blocks that read errors have marked as corrupt. An element expires with its mark or entry.
-  std::map<BlockKey, ReadErrors> read_errors_;
+  std::map<VersionKey, ReadErrors> read_errors_;
   /// The size of `read_errors_` after its last scan for expired elements. The next scan waits until
   /// the size has doubled, so that an insertion takes amortized logarithmic time.
   size_t retained_read_error_count_ = 0;

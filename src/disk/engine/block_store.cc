@@ -24,7 +24,7 @@ class DiskStore final : public BlockStore {
         metadata_(layout_, scheduler_, std::move(state)),
         reader_(layout_, scheduler_, metadata_,
                 std::bind_front(&MonitoredDevice::set_returns_wrong_data, device_.get())),
-        writer_(layout_, scheduler_, metadata_, reader_),
+        writer_(layout_, scheduler_, metadata_, reader_, superblock_writer_),
         log_(layout_, scheduler_, metadata_, reader_, writer_, write_log) {
     if (write_log != nullptr && layout_.log_ring) {
       ring_.emplace(layout_, scheduler_, *write_log, has_new_ring);
@@ -84,19 +84,20 @@ class DiskStore final : public BlockStore {
   Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority,
                                  std::function<void()> on_start) override {
     if (!log_.is_enabled())
-      return reader_.read_block({extent, index}, priority, std::move(on_start));
-    return log_.read_block({extent, index}, priority, std::move(on_start));
+      return reader_.read_block({{extent, index}}, priority, std::move(on_start));
+    return log_.read_block({{extent, index}}, priority, std::move(on_start));
   }
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                        IoPriority priority,
                                        std::function<void()> on_start) override {
     if (!log_.is_enabled())
-      return reader_.read_blocks(extent, std::move(indices), priority, std::move(on_start));
-    return log_.read_blocks(extent, std::move(indices), priority, std::move(on_start));
+      return reader_.read_blocks(extent, std::move(indices), kHeadLimit, priority,
+                                 std::move(on_start));
+    return log_.read_blocks(extent, std::move(indices), kHeadLimit, priority, std::move(on_start));
   }
   std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
     if (get_catalog().find_visible_frame({extent, index}) != nullptr) return std::nullopt;
-    return reader_.get_read_error_duration({extent, index});
+    return reader_.get_read_error_duration({{extent, index}});
   }
 
   Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
@@ -124,7 +125,7 @@ class DiskStore final : public BlockStore {
   }
   Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                       SpaceClass space_class) override {
-    return writer_.write_lost_block({extent, index}, version, space_class);
+    return writer_.write_lost_block({{extent, index}, Layer::base}, version, space_class);
   }
   Task<Result<void>> revert_block(ExtentId extent, Block block, Version corrupt_version) override {
     const DiskLog::Scope scope{extent, block.index, block.version};
@@ -137,6 +138,30 @@ class DiskStore final : public BlockStore {
   }
   void set_quota(ExtentId extent, uint32_t block_count) override {
     metadata_.get_space().set_quota(extent, block_count);
+  }
+
+  BlockInfo get_version_info(ExtentId extent, uint32_t index, Layer limit) const override {
+    return get_catalog().get_version_info({{extent, index}, limit});
+  }
+  std::vector<BlockInfo> get_retained_table(ExtentId extent, uint32_t first_index,
+                                            uint32_t count) const override {
+    return get_catalog().get_retained_table(extent, first_index, count);
+  }
+  Task<Result<Block>> read_version(ExtentId extent, uint32_t index, Layer limit,
+                                   IoPriority priority) override {
+    return log_.read_block({{extent, index}, limit}, priority, {});
+  }
+  Task<std::vector<Block>> read_versions(ExtentId extent, std::vector<uint32_t> indices,
+                                         Layer limit, IoPriority priority) override {
+    return log_.read_blocks(extent, std::move(indices), limit, priority, {});
+  }
+  Task<Result<void>> write_lost_version(ExtentId extent, BlockInfo record,
+                                        SpaceClass space_class) override {
+    return writer_.write_lost_block({{extent, record.index}, record.layer}, record.version,
+                                    space_class);
+  }
+  Task<Result<void>> erase_versions(ExtentId extent, std::vector<BlockInfo> records) override {
+    return log_.run_after_frames({extent}, commit_erasures(extent, std::move(records)));
   }
 
   Task<Result<void>> raise_floor(ExtentId extent, Version floor) override {
@@ -223,6 +248,17 @@ class DiskStore final : public BlockStore {
                            journal.get_queued_size());
     }
     const JournalPosition position = EVAC_CO_TRY(metadata_.raise_floor(extent, floor));
+    co_return co_await journal.commit(position);
+  }
+  Task<Result<void>> commit_erasures(ExtentId extent, std::vector<BlockInfo> records) {
+    JournalWriter& journal = metadata_.get_journal();
+    JournalPosition position = 0;
+    for (const BlockInfo& record : records) {
+      if (journal.is_backlogged()) {
+        EVAC_CO_TRY(co_await journal.commit(journal.get_appended_position()));
+      }
+      position = std::max(position, metadata_.erase_version(extent, record));
+    }
     co_return co_await journal.commit(position);
   }
 

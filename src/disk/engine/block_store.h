@@ -6,6 +6,7 @@
 #include "disk/engine/block_catalog.h"
 #include "disk/engine/block_io.h"
 #include "disk/engine/journal_control.h"
+#include "disk/engine/layer_store.h"
 #include "disk/engine/log_control.h"
 #include "disk/engine/record_store.h"
 #include "disk/engine/space_control.h"
@@ -28,6 +29,7 @@ inline constexpr std::string_view kRelocatedKey = "relocated";
 /// version 0. Destroying the store is equivalent to a crash. Tasks must not outlive the store.
 class BlockStore : public BlockCatalog,
                    public BlockIo,
+                   public LayerStore,
                    public SpaceControl,
                    public JournalControl,
                    public LogControl,

@@ -33,11 +33,12 @@ size_t get_slab_count(const Layout& layout) {
 }  // namespace
 
 BlockWriter::BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata,
-                         BlockReader& reader)
+                         BlockReader& reader, SuperblockWriter& superblock_writer)
     : layout_(layout),
       scheduler_(scheduler),
       metadata_(metadata),
       reader_(reader),
+      superblock_writer_(superblock_writer),
       flusher_(scheduler, metadata.get_journal()),
       slabs_(scheduler.is_rotational() ? get_slab_count(layout) : 0) {}
 
@@ -67,11 +68,12 @@ Task<Result<void>> BlockWriter::change_version(BlockKey key, Version stored_vers
   return submit_request(std::move(request));
 }
 
-Task<Result<void>> BlockWriter::write_lost_block(BlockKey key, Version version,
+Task<Result<void>> BlockWriter::write_lost_block(VersionKey key, Version version,
                                                  SpaceClass space_class) {
-  return submit_request(std::make_shared<Request>(RequestKind::lost_block, key.extent,
-                                                  std::vector{Block{key.index, version}},
-                                                  IoPriority::repair, space_class));
+  const Block block{.index = key.block.index, .version = version, .layer = key.limit};
+  return submit_request(std::make_shared<Request>(RequestKind::lost_block, key.block.extent,
+                                                  std::vector{block}, IoPriority::repair,
+                                                  space_class));
 }
 
 Task<Result<void>> BlockWriter::revert_block(ExtentId extent, Block block,
@@ -88,7 +90,15 @@ BlockInfo BlockWriter::Request::get_block_info(size_t block_position) const {
     return {static_cast<uint32_t>(blocks[0].index + block_position), blocks[0].version};
   }
   const Block& block = blocks[block_position];
-  return {block.index, block.version, block.data.empty() ? BlockState::zero : BlockState::data};
+  return {block.index, block.version, block.data.empty() ? BlockState::zero : BlockState::data,
+          block.layer};
+}
+
+SlotClaim BlockWriter::Request::make_claim(const BlockInfo& block, uint32_t slot) const {
+  return {.key = {extent, block.index},
+          .entry = {block.version, slot},
+          .layer = block.layer,
+          .replaced_version = replaced_version};
 }
 
 Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request,
@@ -129,6 +139,18 @@ bool BlockWriter::has_request_from(BlockKey key, Version lowest_version) const {
   });
 }
 
+bool BlockWriter::can_store_layer(Layer layer) const {
+  return layer == Layer::base ||
+         (superblock_writer_.get_superblock().required_features & kLayerFeature) != 0;
+}
+
+Task<Result<void>> BlockWriter::store_layer_feature() {
+  const Semaphore::Permit permit = co_await feature_lock_.acquire();
+  if (can_store_layer(kHeadLimit)) co_return {};
+  co_return co_await superblock_writer_.apply_change(
+      [](Superblock& superblock) { superblock.required_features |= kLayerFeature; });
+}
+
 void BlockWriter::fail_requests(ExtentId extent) {
   for (Request& request : requests_) {
     if (request.extent != extent || request.result) continue;
@@ -149,6 +171,10 @@ Result<void> BlockWriter::validate_blocks(const Request& request) const {
                         "first_index={} and block_count={} exceed extent_blocks={}", block.index,
                         request.trimmed_block_count, layout_.extent_blocks);
     }
+    if (block.layer == kHeadLimit) {
+      return make_error(ErrorCode::invalid_argument, "layer={} is reserved for the head's limit",
+                        block.layer);
+    }
     if (!block.data.empty() && block.data.size() != kBlockSize) {
       return make_error(ErrorCode::invalid_argument, "block size={} is neither 0 nor {}",
                         block.data.size(), kBlockSize);
@@ -164,7 +190,8 @@ std::shared_ptr<BlockWriter::Request> BlockWriter::merge_request(
   // A zero block must not fail for the space that a data block needs. An equal version has to be
   // compared with the stored block.
   if (!queued || queued->blocks[0].version == block.version ||
-      queued->priority != request->priority || queued->space_class != request->space_class ||
+      queued->blocks[0].layer != block.layer || queued->priority != request->priority ||
+      queued->space_class != request->space_class ||
       queued->blocks[0].data.empty() != block.data.empty()) {
     queued = request;
   } else if (block.version > queued->blocks[0].version) {
@@ -217,6 +244,12 @@ Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
 
 Task<Result<void>> BlockWriter::write_and_commit(Request& request) {
   JournalWriter& journal = metadata_.get_journal();
+  if (!std::ranges::all_of(request.blocks, std::bind_front(&BlockWriter::can_store_layer, this),
+                           &Block::layer)) {
+    // A later write must not merge into a request that fails here.
+    stop_merging(request);
+    EVAC_CO_TRY(co_await store_layer_feature());
+  }
   const Result<void> written = co_await write_and_flush(request);
   if (journal.is_durable(request.position)) co_return written;
   const int32_t waiter_count = request.priority == IoPriority::client ? 1 : 0;
@@ -229,18 +262,18 @@ Task<Result<void>> BlockWriter::write_and_commit(Request& request) {
 Task<Result<bool>> BlockWriter::compare_stored_blocks(const Request& request) {
   const BlockIndex& index = metadata_.get_index();
   for (const Block& block : request.blocks) {
-    const BlockKey key{request.extent, block.index};
-    const IndexEntry entry = index.get_entry(key);
-    const bool is_floor = !entry.has_data() && entry.version == index.get_floor(key.extent);
+    const VersionKey key{{request.extent, block.index}, block.layer};
+    const IndexEntry entry = index.get_version(key).entry;
+    const bool is_floor = !entry.has_data() && entry.version == index.get_floor(request.extent);
     if (entry.version != block.version || is_floor) continue;
     const Result<Block> stored = co_await reader_.read_block(key, request.priority);
-    if (!stored && index.is_corrupt(key)) co_return false;
+    if (!stored && index.get_version(key).is_corrupt) co_return false;
     if (!stored) co_return make_error(ErrorCode::io_error, "{}", stored.error().message);
     if (stored->version == block.version &&
         to_text(stored->data.get_span()) != to_text(block.data.get_span())) {
       co_return make_error(ErrorCode::conflict,
                            "write refused: extent={} index={} has other contents at version={}",
-                           key.extent, key.index, block.version);
+                           request.extent, block.index, block.version);
     }
   }
   co_return true;
@@ -329,7 +362,9 @@ Task<Result<void>> BlockWriter::write_next_chunk(Request& request, IoStream& str
 void BlockWriter::end_claims(Request& request, std::span<const SlotClaim> claims, bool is_durable) {
   for (const SlotClaim& claim : claims) {
     if (is_durable && !request.result &&
-        !join_superseding_write(request, claim.key.index, claim.entry.version)) {
+        !join_superseding_write(
+            request,
+            {.index = claim.key.index, .version = claim.entry.version, .layer = claim.layer})) {
       request.position = std::max(request.position, metadata_.complete_claim(claim));
     } else {
       metadata_.abandon_claim(claim);
@@ -355,14 +390,14 @@ Result<void> BlockWriter::write_record(Request& request) {
   const uint32_t block_count = count_trim_run(request);
   Result<JournalPosition> position;
   if (request.kind == RequestKind::lost_block) {
-    position = metadata_.write_lost(key, block.version, request.space_class);
+    position = metadata_.write_lost({key, block.layer}, block.version, request.space_class);
   } else if (request.kind == RequestKind::version_change) {
     position = metadata_.change_version(key, request.replaced_version, block.version);
   } else if (block_count > 1) {
     position = metadata_.write_trim_range(
         key.extent, {key.index, key.index + block_count, block.version}, request.space_class);
   } else {
-    position = metadata_.write_zero(key, block.version, request.space_class);
+    position = metadata_.write_zero(request.make_claim(block, kZeroSlot), request.space_class);
   }
   request.position = std::max(request.position, EVAC_TRY(position));
   request.next_block += block_count;
@@ -373,22 +408,36 @@ uint32_t BlockWriter::count_trim_run(const Request& request) const {
   // A copy receives the ranges of its source as single blocks.
   if (request.kind != RequestKind::trim_range && request.priority == IoPriority::client) return 1;
   const BlockInfo first = request.get_block_info(request.next_block);
+  // A range has no layer, and retains no record.
+  const auto needs_own_record = [&](const BlockInfo& block) {
+    return block.layer != Layer::base || metadata_.has_layers({request.extent, block.index});
+  };
+  if (needs_own_record(first)) return 1;
   uint32_t count = 1;
   for (; request.next_block + count < request.count_blocks(); ++count) {
     const BlockInfo block = request.get_block_info(request.next_block + count);
     if (block.state != BlockState::zero || block.index != first.index + count ||
-        block.version != first.version ||
-        metadata_.find_superseding_write({request.extent, block.index}, block.version)) {
+        block.version != first.version || needs_own_record(block) ||
+        metadata_.find_superseding_write({{request.extent, block.index}}, block.version)) {
       break;
     }
   }
   return count;
 }
 
-bool BlockWriter::join_superseding_write(Request& request, uint32_t index, Version version) const {
-  const std::optional<JournalPosition> position = metadata_.find_superseding_write(
-      {request.extent, index},
-      request.kind == RequestKind::reversion ? request.replaced_version : version);
+bool BlockWriter::join_superseding_write(Request& request, const BlockInfo& block) const {
+  VersionKey key{{request.extent, block.index}, block.layer};
+  Version version = block.version;
+  // These two replace a record in its own layer.
+  if (request.kind == RequestKind::version_change) key.limit = kHeadLimit;
+  if (request.kind == RequestKind::reversion) {
+    version = request.replaced_version;
+    const VersionChain chain = metadata_.get_latest_chain(key.block);
+    const auto replaced = std::ranges::lower_bound(
+        chain, version, {}, [](const StoredVersion& stored) { return stored.entry.version; });
+    key.limit = replaced != chain.end() ? std::max(replaced->layer, block.layer) : kHeadLimit;
+  }
+  const std::optional<JournalPosition> position = metadata_.find_superseding_write(key, version);
   if (!position) return false;
   request.is_superseded = true;
   request.position = std::max(request.position, *position);
@@ -397,7 +446,7 @@ bool BlockWriter::join_superseding_write(Request& request, uint32_t index, Versi
 
 bool BlockWriter::skip_if_superseded(Request& request) const {
   const BlockInfo block = request.get_block_info(request.next_block);
-  if (!join_superseding_write(request, block.index, block.version)) return false;
+  if (!join_superseding_write(request, block)) return false;
   ++request.next_block;
   return true;
 }
@@ -417,8 +466,9 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32
     const BlockKey key{request.extent, block.index};
     const Result<uint32_t> slot = metadata_.find_slot(key, placement);
     if (!claims.empty() && slot != claims.back().entry.slot + 1) break;
-    const Result<SlotClaim> claim =
-        metadata_.claim_slot(key, {block.version, EVAC_TRY(slot)}, request.space_class);
+    const Result<SlotClaim> claim = metadata_.claim_slot(
+        request.make_claim(request.get_block_info(request.next_block), EVAC_TRY(slot)),
+        request.space_class);
     if (!claim && !claims.empty()) break;
     claims.push_back(EVAC_TRY(claim));
     append_slot_pages(layout_.uuid, key, block, join, buffers);

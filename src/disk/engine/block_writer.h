@@ -3,6 +3,7 @@
 #include "base/batch_allocator.h"
 #include "disk/engine/block_reader.h"
 #include "disk/engine/cache_flusher.h"
+#include "disk/engine/superblock_writer.h"
 
 namespace evac::store {
 
@@ -14,8 +15,8 @@ namespace evac::store {
 /// other write and free no slot.
 class BlockWriter {
  public:
-  BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata,
-              BlockReader& reader);
+  BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata, BlockReader& reader,
+              SuperblockWriter& superblock_writer);
 
   /// Implements BlockIo::write_blocks.
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
@@ -23,13 +24,15 @@ class BlockWriter {
   Task<Result<void>> trim_range(BlockKey first, uint32_t block_count, Version version,
                                 IoPriority priority, SpaceClass space_class);
   Task<Result<void>> change_version(BlockKey key, Version stored_version, Version new_version);
-  Task<Result<void>> write_lost_block(BlockKey key, Version version, SpaceClass space_class);
+  Task<Result<void>> write_lost_block(VersionKey key, Version version, SpaceClass space_class);
   Task<Result<void>> revert_block(ExtentId extent, Block block, Version corrupt_version);
   /// True if a block of `extent` with a version up to `highest_version` is still being written.
   /// `index` restricts it to one block.
   bool has_request(ExtentId extent, Version highest_version, std::optional<uint32_t> index) const;
   /// True if the block is being written at `lowest_version` or above.
   bool has_request_from(BlockKey key, Version lowest_version) const;
+  /// False until the superblock has kLayerFeature, which the first write with a layer sets.
+  bool can_store_layer(Layer layer) const;
   CacheFlusher& get_flusher() { return flusher_; }
   /// Fails the incomplete requests of `extent`.
   void fail_requests(ExtentId extent);
@@ -60,6 +63,8 @@ class BlockWriter {
     size_t count_blocks() const {
       return kind == RequestKind::trim_range ? trimmed_block_count : blocks.size();
     }
+    /// Returns the claim of `block` in `slot`, without a charge.
+    SlotClaim make_claim(const BlockInfo& block, uint32_t slot) const;
     /// Precondition: `block_position` is below count_blocks().
     BlockInfo get_block_info(size_t block_position) const;
 
@@ -109,6 +114,7 @@ class BlockWriter {
   bool record_rewrite(const Request& request);
 
   Task<void> run_request(std::shared_ptr<Request> request);
+  Task<Result<void>> store_layer_feature();
   Task<Result<void>> write_and_commit(Request& request);
   /// Reads the stored blocks that have the versions of `request`. Returns false if one is corrupt,
   /// and fails with ErrorCode::conflict if one has other contents.
@@ -127,8 +133,8 @@ class BlockWriter {
   Result<void> write_record(Request& request);
   /// Returns how many blocks, from the next one on, share its trim record.
   uint32_t count_trim_run(const Request& request) const;
-  /// Returns true, and makes `request` await the other write, if `version` need not be stored.
-  bool join_superseding_write(Request& request, uint32_t index, Version version) const;
+  /// Returns true, and makes `request` await the other write, if `block` need not be stored.
+  bool join_superseding_write(Request& request, const BlockInfo& block) const;
   bool skip_if_superseded(Request& request) const;
   /// Claims adjacent slots for the next data blocks, and appends their pages to `buffers`.
   Result<std::vector<SlotClaim>> claim_chunk(Request& request, uint32_t chunk_slots,
@@ -138,6 +144,8 @@ class BlockWriter {
   IoScheduler& scheduler_;
   Metadata& metadata_;
   BlockReader& reader_;
+  SuperblockWriter& superblock_writer_;
+  Semaphore feature_lock_{1};
   CacheFlusher flusher_;
   IntrusiveList<Request> requests_;
   /// A request has used all its attempts, and no device write has succeeded since. Later requests

@@ -3,6 +3,9 @@
 namespace evac::store {
 namespace {
 
+/// A LayerRecord takes up to twice the bytes of a JournalEntry.
+constexpr size_t kMaximumLayerRecords = kMaximumRecordEntries / 2;
+
 /// Returns a record of `type` with the next elements of `values` that belong to one volume.
 template <typename Value>
 std::optional<JournalRecord> make_volume_record(RecordType type,
@@ -33,6 +36,7 @@ void append_value(const RecordSink& append_record, RecordType type, const std::s
 
 std::optional<CheckpointCursor> CheckpointBuilder::append_next_record(
     const CheckpointCursor& cursor) const {
+  if (cursor.stage == CheckpointStage::layers) return append_layer_records(cursor.block);
   if (cursor.stage == CheckpointStage::values) {
     if (const auto value = records_.lower_bound(cursor.record_key); value != records_.end()) {
       append_value(append_record_, RecordType::checkpoint_value, value->first, value->second);
@@ -42,7 +46,6 @@ std::optional<CheckpointCursor> CheckpointBuilder::append_next_record(
     append_record_(*record);
     return get_cursor_after_record(*record);
   }
-  if (cursor.stage == CheckpointStage::blocks) return std::nullopt;
   return CheckpointCursor{static_cast<CheckpointStage>(std::to_underlying(cursor.stage) + 1)};
 }
 
@@ -108,6 +111,30 @@ std::optional<JournalRecord> CheckpointBuilder::make_block_record(BlockKey first
         .type = RecordType::checkpoint_group, .extent = record.extent, .group = std::move(group)};
   }
   return std::nullopt;
+}
+
+std::optional<CheckpointCursor> CheckpointBuilder::append_layer_records(BlockKey first) const {
+  const auto& blocks = index_.get_layers().get_blocks();
+  auto it = blocks.lower_bound(first);
+  if (it == blocks.end()) return std::nullopt;
+  JournalRecord record{.type = RecordType::checkpoint_layers, .extent = it->first.extent};
+  for (size_t count = 0;
+       count < kMaximumLayerRecords && it != blocks.end() && it->first.extent == record.extent;
+       ++count, ++it) {
+    // A pending record repeats only the head and the layers that it changes.
+    const BlockKey key = it->first;
+    const VersionChain chain = get_latest_chain_ ? get_latest_chain_(key) : index_.get_chain(key);
+    record.layer_changes.push_back({.index = key.index});
+    for (const StoredVersion& stored : get_retained_versions(chain)) {
+      record.layer_changes.back().retained.push_back(LayerRecord::encode(stored));
+      if (++count % kMaximumLayerRecords != 0) continue;
+      append_record_(record);
+      record.layer_changes = {{.index = key.index}};
+    }
+    record.layer_changes.back().head = encode_head(chain);
+  }
+  append_record_(record);
+  return get_cursor_after_record(record);
 }
 
 std::optional<PackedGroup> CheckpointBuilder::pack_group(BlockKey first) const {

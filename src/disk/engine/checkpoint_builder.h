@@ -19,14 +19,18 @@ class CheckpointBuilder {
  public:
   /// `is_pending` selects the blocks with an appended record that `index` does not reflect yet.
   /// They are omitted, because replay would apply their outdated entries after that record.
+  /// `get_latest_chain` includes those records. Without it, no block with layers may be pending.
   CheckpointBuilder(const BlockIndex& index, const RecordStore::Records& records,
-                    RecordSink append_record, std::function<bool(BlockKey)> is_pending)
+                    RecordSink append_record, std::function<bool(BlockKey)> is_pending,
+                    std::function<VersionChain(BlockKey)> get_latest_chain = {})
       : index_(index),
         records_(records),
         append_record_(std::move(append_record)),
-        is_pending_(std::move(is_pending)) {}
+        is_pending_(std::move(is_pending)),
+        get_latest_chain_(std::move(get_latest_chain)) {}
 
-  /// Appends at most one index record or one key-value record, and returns the cursor after it.
+  /// Appends at most one index record, one key-value record or the layers of a few blocks, and
+  /// returns the cursor after them.
   /// Returns nothing at the end of the checkpoint.
   std::optional<CheckpointCursor> append_next_record(const CheckpointCursor& cursor) const;
 
@@ -37,6 +41,7 @@ class CheckpointBuilder {
   std::optional<JournalRecord> make_trim_range_record(BlockKey first) const;
   std::optional<JournalRecord> make_block_record(BlockKey first) const;
   std::optional<JournalRecord> make_index_record(const CheckpointCursor& cursor) const;
+  std::optional<CheckpointCursor> append_layer_records(BlockKey first) const;
   /// Returns the group that starts at `first`, if a packed record can and should hold it.
   std::optional<PackedGroup> pack_group(BlockKey first) const;
 
@@ -44,6 +49,7 @@ class CheckpointBuilder {
   const RecordStore::Records& records_;
   RecordSink append_record_;
   std::function<bool(BlockKey)> is_pending_;
+  std::function<VersionChain(BlockKey)> get_latest_chain_;
 };
 
 }  // namespace evac::store

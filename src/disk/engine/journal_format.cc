@@ -50,6 +50,10 @@ std::optional<CheckpointCursor> get_cursor_after_record(const JournalRecord& rec
     return {
         {CheckpointStage::blocks, {record.extent, (record.group->number + 1) * EntryGroup::kSize}}};
   }
+  if (type == RecordType::checkpoint_layers && !record.layer_changes.empty()) {
+    const LayerChange& last = record.layer_changes.back();
+    return {{CheckpointStage::layers, {record.extent, last.index + (last.head ? 1 : 0)}}};
+  }
   return std::nullopt;
 }
 

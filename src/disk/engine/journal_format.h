@@ -38,6 +38,9 @@ enum class RecordType : uint8_t {
   log_position = 18,
   /// Cancels frames like a `drop`. The end of a checkpoint repeats the cancellations of both.
   cancellation = 19,
+  /// Applies the `layer_changes` to blocks of `extent`.
+  layer_change = 20,
+  checkpoint_layers = 21,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that
@@ -119,7 +122,7 @@ struct JournalRecord {
 
   RecordType type = RecordType::put;
   ExtentId extent;
-  /// Reserved; see kLayerFeature.
+  /// Always 0. A LayerChange has the layers.
   uint64_t layer = 0;
   std::vector<JournalEntry> entries;
   std::optional<ValueChunk> chunk;
@@ -129,6 +132,7 @@ struct JournalRecord {
   std::vector<JournalJoin> joins;
   std::optional<LogPosition> log_position;
   uint64_t frame_number = 0;
+  std::vector<LayerChange> layer_changes;
 };
 
 struct JournalPageHeader {
@@ -152,7 +156,7 @@ struct JournalHalf {
 };
 
 /// The parts of a checkpoint, in their order.
-enum class CheckpointStage : uint8_t { values, joins, floors, trim_ranges, blocks };
+enum class CheckpointStage : uint8_t { values, joins, floors, trim_ranges, blocks, layers };
 
 /// The position at which a checkpoint continues.
 struct CheckpointCursor {

@@ -9,6 +9,13 @@ bool is_valid_entry(const Layout& layout, uint64_t index, IndexEntry entry) {
          (!entry.has_slot() || entry.slot < layout.slot_count);
 }
 
+bool is_valid_layer_record(const Layout& layout, uint32_t index, const LayerRecord& record) {
+  const IndexEntry entry = record.decode().entry;
+  return is_valid_entry(layout, index, entry) && record.layer != kHeadLimit &&
+         (entry.version != Version{} || record.layer == Layer::base) &&
+         (!record.slot_version || entry.has_slot());
+}
+
 bool uses_reserved_feature(const JournalRecord& record) {
   return record.layer != 0 || std::ranges::any_of(record.joins, [](const JournalJoin& join) {
            return join.extent_blocks != 0;
@@ -39,6 +46,10 @@ Result<void> RecordReplay::apply_record(const JournalRecord& record) {
     case RecordType::trim_range:
     case RecordType::checkpoint_trim_range:
       is_valid = apply_trim_ranges(record);
+      break;
+    case RecordType::layer_change:
+    case RecordType::checkpoint_layers:
+      is_valid = apply_layer_changes(record);
       break;
     case RecordType::floor:
     case RecordType::checkpoint_floor:
@@ -126,6 +137,18 @@ bool RecordReplay::apply_trim_ranges(const JournalRecord& record) {
       return false;
     }
     state_.index.set_trim_range(record.extent, range);
+    return true;
+  });
+}
+
+bool RecordReplay::apply_layer_changes(const JournalRecord& record) {
+  return std::ranges::all_of(record.layer_changes, [&](const LayerChange& change) {
+    const auto is_valid = std::bind_front(is_valid_layer_record, std::cref(layout_), change.index);
+    if (!std::ranges::all_of(change.retained, is_valid) ||
+        (change.head && !is_valid(*change.head))) {
+      return false;
+    }
+    state_.index.apply_layer_change(record.extent, change);
     return true;
   });
 }

@@ -31,6 +31,7 @@ class RecordReplay {
   bool apply_entries(const JournalRecord& record);
   bool apply_group(const JournalRecord& record);
   bool apply_trim_ranges(const JournalRecord& record);
+  bool apply_layer_changes(const JournalRecord& record);
   bool apply_chunk(const JournalRecord& record);
 
   JournalState& state_;

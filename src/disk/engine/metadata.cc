@@ -26,33 +26,54 @@ Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState 
       checkpoint_builder_(
           index_, records_.list_records(),
           std::bind_front(&JournalWriter::append_record, &journal_),
-          [this](BlockKey key) { return pending_writes_.find_latest(key) != nullptr; }),
+          [this](BlockKey key) { return pending_writes_.find_latest(key) != nullptr; },
+          std::bind_front(&Metadata::get_latest_chain, this)),
       log_state_(std::move(state.log)) {}
 
-std::optional<JournalPosition> Metadata::find_superseding_write(BlockKey key,
+std::optional<JournalPosition> Metadata::find_superseding_write(VersionKey key,
                                                                 Version version) const {
-  const IndexEntry durable = index_.get_entry(key);
-  if (version < durable.version || (version == durable.version && !index_.is_corrupt(key))) {
+  const StoredVersion durable = index_.get_version(key);
+  if (version < durable.entry.version ||
+      (version == durable.entry.version && !durable.is_corrupt)) {
     return 0;
   }
-  const PendingWrite* pending = pending_writes_.find_latest(key);
-  const IndexEntry latest = pending != nullptr ? pending->claim.entry : durable;
+  const PendingWrite* pending = pending_writes_.find_latest(key.block);
+  IndexEntry latest = durable.entry;
+  if (pending != nullptr) {
+    const VersionChain chain = get_latest_chain(key.block);
+    const StoredVersion* const stored = find_version(chain, key.limit);
+    latest = stored != nullptr ? stored->entry : IndexEntry{};
+  }
   const JournalPosition position = pending != nullptr ? pending->position : 0;
   // An equal version with data replaces a lost block, and a corrupt one whose version has changed.
   const bool is_damaged =
-      latest.slot == kLostSlot || (latest.slot == durable.slot && index_.is_corrupt(key));
+      latest.slot == kLostSlot || (latest.slot == durable.entry.slot && durable.is_corrupt);
   if (pending != nullptr &&
       (version < latest.version || (version == latest.version && !is_damaged))) {
     return position;
   }
   if (latest.has_data()) return std::nullopt;
   // Zeros have at least the version of the floor.
-  if (version <= index_.get_floor(key.extent)) return position;
+  if (version <= index_.get_floor(key.block.extent)) return position;
   for (const PendingFloor& floor : pending_floors_) {
-    if (floor.extent == key.extent && version <= floor.floor)
+    if (floor.extent == key.block.extent && version <= floor.floor)
       return std::max(position, floor.position);
   }
   return std::nullopt;
+}
+
+bool Metadata::has_layers(BlockKey key) const {
+  const PendingWrite* const pending = pending_writes_.find_latest(key);
+  return pending != nullptr ? pending->layered != nullptr
+                            : index_.get_layers().find_block(key) != nullptr;
+}
+
+VersionChain Metadata::get_latest_chain(BlockKey key) const {
+  const PendingWrite* const pending = pending_writes_.find_latest(key);
+  if (pending == nullptr) return index_.get_chain(key);
+  if (pending->layered) return pending->layered->chain;
+  if (pending->claim.entry.version == Version{}) return {};
+  return {{Layer::base, pending->claim.entry, pending->slot_version}};
 }
 
 Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
@@ -69,24 +90,22 @@ Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
   return allocator_.find_first_free(allocator_.select_zone(key.extent, index_.get_entry(key)));
 }
 
-Result<SlotClaim> Metadata::claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class) {
-  const bool is_new = EVAC_TRY(charge_if_new(key, space_class));
-  SlotClaim claim = claim_logged_slot(key, entry);
-  claim.is_charged = is_new;
+Result<SlotClaim> Metadata::claim_slot(SlotClaim claim, SpaceClass space_class) {
+  claim.is_charged = EVAC_TRY(charge_if_new({claim.key, claim.layer}, space_class));
+  return claim_logged_slot(claim);
+}
+
+SlotClaim Metadata::claim_logged_slot(const SlotClaim& claim) {
+  allocator_.take_slot(claim.entry.slot);
+  ++claim_count_;
   return claim;
 }
 
-SlotClaim Metadata::claim_logged_slot(BlockKey key, IndexEntry entry) {
-  allocator_.take_slot(entry.slot);
-  ++claim_count_;
-  return {key, entry};
-}
-
-Result<bool> Metadata::reserve_logged_write(BlockKey key, bool is_zero, bool has_data,
+Result<bool> Metadata::reserve_logged_write(VersionKey key, bool is_zero, bool has_data,
                                             SpaceClass space_class) {
   bool is_charged = false;
   if (is_zero) {
-    EVAC_TRY(check_trim_space(key.extent, {key.index, key.index + 1}, space_class));
+    EVAC_TRY(check_zero_space(key, space_class));
   } else if (!has_data) {
     is_charged = EVAC_TRY(charge_if_new(key, space_class));
   }
@@ -139,10 +158,16 @@ JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
   return queue_put(claim);
 }
 
-Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
-                                             SpaceClass space_class) {
-  EVAC_TRY(check_trim_space(key.extent, {key.index, key.index + 1}, space_class));
-  return queue_put({key, {version, kZeroSlot}});
+Result<JournalPosition> Metadata::write_zero(const SlotClaim& write, SpaceClass space_class) {
+  EVAC_TRY(check_zero_space({write.key, write.layer}, space_class));
+  return queue_put(write);
+}
+
+Result<void> Metadata::check_zero_space(VersionKey key, SpaceClass space_class) const {
+  const auto [extent, index] = key.block;
+  // The record that a trim retains keeps its index space.
+  if (index_.get_version(key).layer != key.limit) EVAC_TRY(check_index_space(kAllQuarters));
+  return check_trim_space(extent, {index, index + 1}, space_class);
 }
 
 Result<JournalPosition> Metadata::write_trim_range(ExtentId extent, TrimRange range,
@@ -189,26 +214,46 @@ Result<JournalPosition> Metadata::change_version(BlockKey key, Version stored_ve
         "version change refused: extent={} index={} is not intact at stored_version={}", key.extent,
         key.index, stored_version);
   }
-  if (!entry.has_data()) return write_zero(key, new_version, SpaceClass::repair);
+  const SlotClaim write{.key = key,
+                        .entry = {new_version, entry.slot},
+                        .layer = index_.get_layers().get_head_layer(key)};
+  if (!entry.has_data()) return write_zero(write, SpaceClass::repair);
   const Version slot_version = index_.get_slot_version(key);
   if (slot_version == entry.version) EVAC_TRY(check_index_space(kAllQuarters));
-  return queue_put({key, {new_version, entry.slot}}, slot_version);
+  return queue_put(write, slot_version);
 }
 
-Result<JournalPosition> Metadata::write_lost(BlockKey key, Version version,
+Result<JournalPosition> Metadata::write_lost(VersionKey key, Version version,
                                              SpaceClass space_class) {
   // A corrupt slot of this version can become readable again, so it stays.
-  if (index_.get_entry(key).version == version) return 0;
+  if (index_.get_version(key).entry.version == version) return 0;
   const bool is_new = EVAC_TRY(charge_if_new(key, space_class));
-  return queue_put({.key = key, .entry = {version, kLostSlot}, .is_charged = is_new});
+  return queue_put({key.block, {version, kLostSlot}, is_new, key.limit});
 }
 
-Result<bool> Metadata::charge_if_new(BlockKey key, SpaceClass space_class) {
-  if (index_.get_entry(key).has_data()) return false;
-  EVAC_TRY(check_index_space(space_class == SpaceClass::repair || space_.has_quota(key.extent)
+JournalPosition Metadata::erase_version(ExtentId extent, const BlockInfo& record) {
+  const BlockKey key{extent, record.index};
+  VersionChain chain = get_latest_chain(key);
+  const auto erased = std::ranges::find_if(chain, [&](const StoredVersion& stored) {
+    return stored.layer == record.layer && stored.entry.version == record.version;
+  });
+  if (erased == chain.end()) {
+    const PendingWrite* const pending = pending_writes_.find_latest(key);
+    return pending != nullptr ? pending->position : 0;
+  }
+  chain.erase(erased);
+  return queue_layer_change({.claim = {key, {record.version}}}, std::move(chain));
+}
+
+Result<bool> Metadata::charge_if_new(VersionKey key, SpaceClass space_class) {
+  const StoredVersion stored = index_.get_version(key);
+  if (stored.layer == key.limit && stored.entry.has_data()) return false;
+  const ExtentId extent = key.block.extent;
+  EVAC_TRY(check_index_space(space_class == SpaceClass::repair || space_.has_quota(extent)
                                  ? kAllQuarters
                                  : kDataQuarters));
-  EVAC_TRY(space_.charge_block(key.extent, space_class));
+  // A hold covers one version of each block.
+  EVAC_TRY(space_.charge_block(extent, space_class, !index_.get_entry(key.block).has_data()));
   return true;
 }
 
@@ -264,6 +309,11 @@ void Metadata::drop_extent(ExtentId extent, uint64_t frame_number) {
       return true;
     });
   }
+  for (const auto& [key, layers] : index_.get_layers().get_extent_blocks(extent)) {
+    for (const StoredVersion& stored : layers.retained) {
+      if (stored.entry.has_slot()) drop.slots.push_back(stored.entry.slot);
+    }
+  }
   for (const PendingWrite& write : pending_writes_.drop_extent(extent)) {
     // A change of version has the slot of the index entry.
     if (write.claim.entry.has_slot() && !write.slot_version) {
@@ -282,6 +332,8 @@ void Metadata::complete_commit() {
   while (const auto write = pending_writes_.take_durable_write(journal_.get_durable_position())) {
     if (write->trim_range) {
       apply_trim_range(write->claim.key.extent, *write->trim_range);
+    } else if (write->layered) {
+      apply_layer_change(*write);
     } else {
       apply_put(*write);
     }
@@ -328,6 +380,11 @@ JournalPosition Metadata::append_extent_record(ExtentId extent, const JournalRec
 }
 
 JournalPosition Metadata::queue_put(const SlotClaim& claim, std::optional<Version> slot_version) {
+  if (claim.layer != Layer::base || has_layers(claim.key)) {
+    VersionChain chain = get_latest_chain(claim.key);
+    insert_version(chain, {claim.layer, claim.entry, slot_version}, claim.replaced_version);
+    return queue_layer_change({.claim = claim, .slot_version = slot_version}, std::move(chain));
+  }
   const auto [extent, index] = claim.key;
   JournalRecord record{.type = RecordType::put,
                        .extent = extent,
@@ -336,6 +393,28 @@ JournalPosition Metadata::queue_put(const SlotClaim& claim, std::optional<Versio
   const JournalPosition position = append_extent_record(extent, record);
   pending_writes_.add_write({.claim = claim, .position = position, .slot_version = slot_version});
   return position;
+}
+
+JournalPosition Metadata::queue_layer_change(PendingWrite write, VersionChain chain) {
+  const auto [extent, index] = write.claim.key;
+  LayerChange change = make_layer_change(index, get_latest_chain(write.claim.key), chain);
+  write.position = append_extent_record(
+      extent, {.type = RecordType::layer_change, .extent = extent, .layer_changes = {change}});
+  write.layered = std::make_shared<LayeredWrite>(std::move(change), std::move(chain));
+  pending_writes_.add_write(write);
+  return write.position;
+}
+
+void Metadata::apply_layer_change(const PendingWrite& write) {
+  const VersionChain previous = index_.get_chain(write.claim.key);
+  index_.apply_layer_change(write.claim.key.extent, write.layered->change);
+  for (const StoredVersion& stored : previous) {
+    if (stored.entry.has_slot() &&
+        find_slot_owner(write.layered->chain, stored.entry.slot) == nullptr) {
+      allocator_.free_slot(stored.entry.slot);
+    }
+  }
+  if (write.claim.is_charged) space_.release_charge();
 }
 
 void Metadata::apply_put(const PendingWrite& put) {

@@ -22,7 +22,8 @@ enum class Placement : uint8_t {
 /// - The index changes only when the journal record of the change is durable, and a record is
 ///   appended only when its slot is durable. So a slot that the journal names was written whole,
 ///   and any other slot was never acknowledged.
-/// - The records of one block have non-decreasing versions, unless one reverts a corrupt block.
+/// - The records of one block and layer have non-decreasing versions, unless one reverts a corrupt
+///   block or erases a version.
 /// - A slot is freed only when recovery would no longer take it for the latest copy of a block.
 /// - The record of an extent's join precedes every record of a block or floor of that join.
 class Metadata final : private JournalWriter::Source {
@@ -30,7 +31,7 @@ class Metadata final : private JournalWriter::Source {
   Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state);
 
   const BlockIndex& get_index() const { return index_; }
-  void set_corrupt(BlockKey key, bool is_corrupt) { index_.set_corrupt(key, is_corrupt); }
+  void set_corrupt(VersionKey key, bool is_corrupt) { index_.set_version_corrupt(key, is_corrupt); }
   JournalWriter& get_journal() { return journal_; }
   const JournalWriter& get_journal() const { return journal_; }
   RecordStore& get_records() { return records_; }
@@ -39,26 +40,33 @@ class Metadata final : private JournalWriter::Source {
   const SpaceAccount& get_space() const { return space_; }
 
   /// If `version` need not be written, returns the position at which the block has at least that
-  /// version.
-  std::optional<JournalPosition> find_superseding_write(BlockKey key, Version version) const;
+  /// version in the layers up to the limit of `key`.
+  std::optional<JournalPosition> find_superseding_write(VersionKey key, Version version) const;
+  /// These two include the records that are not durable yet.
+  bool has_layers(BlockKey key) const;
+  VersionChain get_latest_chain(BlockKey key) const;
 
   /// Fails with ErrorCode::retry if no slot is free until other writes and commits complete.
   Result<uint32_t> find_slot(BlockKey key, Placement placement);
-  Result<SlotClaim> claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class);
+  /// Takes the slot of `claim`, and returns it with its charge.
+  Result<SlotClaim> claim_slot(SlotClaim claim, SpaceClass space_class);
   /// Ends a claim whose write failed or is not needed.
   void abandon_claim(const SlotClaim& claim);
   /// Ends a claim whose slot is durable. Returns the position at which the write is complete.
   /// Precondition: it is not superseded.
   JournalPosition complete_claim(const SlotClaim& claim);
-  /// Returns the position at which the write is complete. Precondition: it is not superseded.
-  Result<JournalPosition> write_zero(BlockKey key, Version version, SpaceClass space_class);
-  /// Like write_zero for each block of `range`, with one record.
+  /// Returns the position at which the write is complete. Precondition: `write` has kZeroSlot, and
+  /// is not superseded.
+  Result<JournalPosition> write_zero(const SlotClaim& write, SpaceClass space_class);
+  /// Like write_zero for each block of `range`, with one record. Precondition: none has layers.
   Result<JournalPosition> write_trim_range(ExtentId extent, TrimRange range,
                                            SpaceClass space_class);
   /// Like write_zero for BlockIo::change_version.
   Result<JournalPosition> change_version(BlockKey key, Version stored_version, Version new_version);
   /// Like write_zero for a block that has data but no slot.
-  Result<JournalPosition> write_lost(BlockKey key, Version version, SpaceClass space_class);
+  Result<JournalPosition> write_lost(VersionKey key, Version version, SpaceClass space_class);
+  /// Returns the position at which the block has no record of `record`'s layer and version.
+  JournalPosition erase_version(ExtentId extent, const BlockInfo& record);
 
   /// Returns the position at which the floor of `extent` is at least `floor`.
   Result<JournalPosition> raise_floor(ExtentId extent, Version floor);
@@ -90,12 +98,12 @@ class Metadata final : private JournalWriter::Source {
     return !unstored_joins_.contains(extent) && index_.find_extent(extent) != nullptr;
   }
   /// Holds the space of a write until release_logged_write. Returns true if that includes a charge.
-  /// `has_data` tells whether the block has data before it, possibly only in the write log.
-  Result<bool> reserve_logged_write(BlockKey key, bool is_zero, bool has_data,
+  /// `has_data` tells whether the block has data in its layer, possibly only in the write log.
+  Result<bool> reserve_logged_write(VersionKey key, bool is_zero, bool has_data,
                                     SpaceClass space_class);
   void release_logged_write(bool is_charged);
   /// Like claim_slot and write_zero for an acknowledged write, which no limit may refuse.
-  SlotClaim claim_logged_slot(BlockKey key, IndexEntry entry);
+  SlotClaim claim_logged_slot(const SlotClaim& claim);
   void append_logged_record(const SlotClaim& claim) { queue_put(claim); }
 
  private:
@@ -117,12 +125,17 @@ class Metadata final : private JournalWriter::Source {
   Result<void> check_index_space(uint64_t quarter_count) const;
   /// Succeeds if the index has space for a trim record of `range`.
   Result<void> check_trim_space(ExtentId extent, TrimRange range, SpaceClass space_class) const;
-  /// Returns true if the block is new, and therefore now holds a charge in the SpaceAccount.
-  Result<bool> charge_if_new(BlockKey key, SpaceClass space_class);
+  Result<void> check_zero_space(VersionKey key, SpaceClass space_class) const;
+  /// Returns true if a write to the layer of `key` replaces no data, and therefore now holds a
+  /// charge in the SpaceAccount.
+  Result<bool> charge_if_new(VersionKey key, SpaceClass space_class);
   /// Appends a record of `extent`, after that of its join if the journal lacks it.
   JournalPosition append_extent_record(ExtentId extent, const JournalRecord& record);
   JournalPosition queue_put(const SlotClaim& claim, std::optional<Version> slot_version = {});
+  /// Appends the record that gives the block of `write` the records of `chain`.
+  JournalPosition queue_layer_change(PendingWrite write, VersionChain chain);
   void apply_put(const PendingWrite& put);
+  void apply_layer_change(const PendingWrite& write);
   void apply_trim_range(ExtentId extent, TrimRange range);
 
   const Layout& layout_;

@@ -12,6 +12,16 @@ struct SlotClaim {
   IndexEntry entry;
   /// The block is new, and holds a charge in the SpaceAccount.
   bool is_charged = false;
+  Layer layer = Layer::base;
+  /// Of a reversion; see insert_version.
+  Version replaced_version;
+};
+
+/// A change of a block that has or gets layers.
+struct LayeredWrite {
+  LayerChange change;
+  /// The block's records after it.
+  VersionChain chain;
 };
 
 /// A change of the index whose journal record is not durable yet.
@@ -26,6 +36,8 @@ struct PendingWrite {
   /// Set for a change of version, which keeps the slot of the index entry.
   std::optional<Version> slot_version;
   std::optional<TrimRange> trim_range;
+  /// If set, `claim` need not be the block's head.
+  std::shared_ptr<const LayeredWrite> layered;
   /// The record of a drop follows, so the write does not reach the index.
   bool is_dropped = false;
 };

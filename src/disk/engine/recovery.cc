@@ -8,6 +8,14 @@ namespace {
 /// A few milliseconds, which is how long a cancellation blocks its thread.
 constexpr uint64_t kBlocksPerJob = 500'000;
 
+void restore_slot(SlotAllocator& allocator, uint32_t slot, std::set<uint32_t>& shared_slots) {
+  if (allocator.is_free(slot)) {
+    allocator.take_slot(slot);
+  } else {
+    shared_slots.insert(slot);
+  }
+}
+
 }  // namespace
 
 Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState& state) {
@@ -22,6 +30,11 @@ Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState&
       }
     });
   }
+  for (const auto& [key, layers] : state.index.get_layers().get_blocks()) {
+    for (const StoredVersion& stored : layers.retained) {
+      if (stored.entry.has_slot()) restore_slot(allocator, stored.entry.slot, shared_slots);
+    }
+  }
   take_ring_slots(layout, allocator, shared_slots);
   co_return shared_slots;
 }
@@ -29,11 +42,7 @@ Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState&
 void take_ring_slots(const Layout& layout, SlotAllocator& allocator,
                      std::set<uint32_t>& shared_slots) {
   for (uint32_t slot = layout.get_ring().first_slot; layout.get_ring().has_slot(slot); ++slot) {
-    if (allocator.is_free(slot)) {
-      allocator.take_slot(slot);
-    } else {
-      shared_slots.insert(slot);
-    }
+    restore_slot(allocator, slot, shared_slots);
   }
 }
 

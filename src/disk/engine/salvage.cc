@@ -130,12 +130,17 @@ class Salvage {
     }
     const bool is_intact = bytes.size() == kSlotSize && has_valid_data(*header, bytes);
     if (!accept_join(header->key.extent, header->join)) return is_intact;
-    const Version known = state_.index.get_entry(header->key).version;
+    const VersionKey key{header->key, header->layer};
+    const Version known = state_.index.get_version(key).entry.version;
     if (header->version > known || (header->version == known && is_intact)) {
-      state_.index.set_entry(header->key, {header->version, slot});
+      const VersionChain previous = state_.index.get_chain(key.block);
+      VersionChain chain = previous;
+      insert_version(chain, {header->layer, {header->version, slot}});
+      state_.index.apply_layer_change(key.block.extent,
+                                      make_layer_change(key.block.index, previous, chain));
       // Otherwise the retry of a write that a crash tore would be acknowledged without being
       // stored.
-      state_.index.set_corrupt(header->key, !is_intact);
+      state_.index.set_version_corrupt(key, !is_intact);
     }
     return is_intact;
   }

@@ -20,8 +20,8 @@ struct SlotHeader {
   uint64_t data_hash = 0;
   /// Formats 1 to 3 do not store it.
   ReplicaJoin join;
-  /// Reserved; see kLayerFeature and kVolumeExtentSizeFeature.
-  uint64_t layer = 0;
+  Layer layer = Layer::base;
+  /// Reserved; see kVolumeExtentSizeFeature.
   uint32_t extent_blocks = 0;
 };
 
@@ -43,20 +43,22 @@ inline void append_slot_pages(Uuid uuid, BlockKey key, const Block& block, Repli
                                            .version = block.version,
                                            .data_checksum = block.checksum,
                                            .data_hash = hash,
-                                           .join = join}));
+                                           .join = join,
+                                           .layer = block.layer}));
   pages.push_back(align_to_page(block.data));
 }
 
 /// Returns nothing if the header is invalid, or uses a reserved feature.
 inline std::optional<SlotHeader> parse_slot_header(Uuid uuid, const Buffer& slot) {
   const auto header = decode_page<SlotHeader>(slot, PageType::slot_header, uuid);
-  return header && header->layer == 0 && header->extent_blocks == 0 ? header : std::nullopt;
+  return header && header->layer != kHeadLimit && header->extent_blocks == 0 ? header
+                                                                             : std::nullopt;
 }
 
 /// Returns the block in `slot` without verifying it.
 inline Block get_slot_block(const SlotHeader& header, const Buffer& slot) {
   return {header.key.index, header.version, header.data_checksum, slot.slice(kPageSize, kBlockSize),
-          header.data_hash};
+          header.data_hash, header.layer};
 }
 
 inline bool has_valid_data(const SlotHeader& header, const Buffer& slot) {

@@ -71,14 +71,16 @@ Result<std::unique_ptr<SpaceControl::Reservation>> SpaceAccount::reserve_blocks(
   return std::make_unique<Reservation>(ledger_, extent, unheld_count);
 }
 
-Result<void> SpaceAccount::charge_block(ExtentId extent, SpaceClass space_class) {
+Result<void> SpaceAccount::charge_block(ExtentId extent, SpaceClass space_class,
+                                        bool may_use_hold) {
   const auto [first, last] = ledger_->remaining_counts.equal_range(extent);
   const auto reservation = std::find_if(first, last, [](auto& entry) { return entry.second > 0; });
   if (reservation != last) {
     --reservation->second;
     --ledger_->total_count;
   } else {
-    EVAC_TRY(check_limit(1, get_held_count(extent) > 0 ? SpaceClass::lost_copy : space_class));
+    const bool uses_hold = may_use_hold && get_held_count(extent) > 0;
+    EVAC_TRY(check_limit(1, uses_hold ? SpaceClass::lost_copy : space_class));
   }
   ++charged_count_;
   return {};

@@ -26,7 +26,8 @@ class SpaceAccount {
   /// True while a copy of `extent` to this disk is in progress.
   bool has_reservation(ExtentId extent) const { return ledger_->remaining_counts.contains(extent); }
   /// Holds space for one new block until release_charge, from a reservation if `extent` has one.
-  Result<void> charge_block(ExtentId extent, SpaceClass space_class);
+  /// Unless `may_use_hold`, the extent's hold does not raise the limit.
+  Result<void> charge_block(ExtentId extent, SpaceClass space_class, bool may_use_hold);
   void release_charge() { --charged_count_; }
 
   /// Holds space for `extent` to reach `block_count` data blocks, even beyond the limits.

@@ -24,15 +24,15 @@ inline constexpr uint64_t kNewDiskFeature = 1U << 2U;
 inline constexpr uint64_t kWriteLogFeature = 1U << 3U;
 /// Reserved for Superblock::spill_zones.
 inline constexpr uint64_t kSpillZoneFeature = 1U << 4U;
-/// Reserved for slot headers and journal records with a `layer`.
+/// The disk can have records outside Layer::base.
 inline constexpr uint64_t kLayerFeature = 1U << 5U;
 /// Reserved for slot headers and join records with their own `extent_blocks`.
 inline constexpr uint64_t kVolumeExtentSizeFeature = 1U << 6U;
 /// A flash device, which holds a ring of the write log and no extent.
 inline constexpr uint64_t kLogDeviceFeature = 1U << 7U;
 /// The features that this program serves.
-inline constexpr uint64_t kKnownFeatures =
-    kEncryptionFeature | kErasureFeature | kNewDiskFeature | kWriteLogFeature | kLogDeviceFeature;
+inline constexpr uint64_t kKnownFeatures = kEncryptionFeature | kErasureFeature | kNewDiskFeature |
+                                           kWriteLogFeature | kLayerFeature | kLogDeviceFeature;
 
 /// The disk's key, wrapped by the cluster key `key_id`.
 struct KeySlot {

@@ -134,6 +134,39 @@ class ObservedStore final : public BlockStore {
     return observe_request(extent, inner_->revert_block(extent, std::move(block), corrupt_version));
   }
 
+  BlockInfo get_version_info(ExtentId extent, uint32_t index, Layer limit) const override {
+    return inner_->get_version_info(extent, index, limit);
+  }
+  std::vector<BlockInfo> get_retained_table(ExtentId extent, uint32_t first_index,
+                                            uint32_t count) const override {
+    return inner_->get_retained_table(extent, first_index, count);
+  }
+
+  Task<Result<Block>> read_version(ExtentId extent, uint32_t index, Layer limit,
+                                   IoPriority priority) override {
+    Result<Block> block =
+        co_await observe_request(extent, inner_->read_version(extent, index, limit, priority));
+    if (block) observer_.observe_read(extent, *block);
+    co_return block;
+  }
+
+  Task<std::vector<Block>> read_versions(ExtentId extent, std::vector<uint32_t> indices,
+                                         Layer limit, IoPriority priority) override {
+    std::vector<Block> blocks = co_await observe_request(
+        extent, inner_->read_versions(extent, std::move(indices), limit, priority));
+    for (const Block& block : blocks) observer_.observe_read(extent, block);
+    co_return blocks;
+  }
+
+  Task<Result<void>> write_lost_version(ExtentId extent, BlockInfo record,
+                                        SpaceClass space_class) override {
+    return observe_request(extent, inner_->write_lost_version(extent, record, space_class));
+  }
+
+  Task<Result<void>> erase_versions(ExtentId extent, std::vector<BlockInfo> records) override {
+    return observe_request(extent, inner_->erase_versions(extent, std::move(records)));
+  }
+
   Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                      SpaceClass space_class) override {
     return std::make_unique<ObservedReservation>(

@@ -15,14 +15,14 @@ constexpr Duration kUrgencyPollInterval = 10ms;
 
 Task<Result<void>> Destager::destage_frames(std::deque<Frame>& frames) {
   std::vector<Frame*> logged_frames;
-  std::map<BlockKey, Frame*> latest_frames;
+  std::map<VersionKey, Frame*> latest_frames;
   const auto get_rank = [](const Frame& frame) {
     return std::pair(frame.block.version, !frame.is_damaged);
   };
   for (Frame& frame : frames) {
     if (frame.state != FrameState::logged) continue;
     logged_frames.push_back(&frame);
-    Frame*& latest = latest_frames[frame.get_key()];
+    Frame*& latest = latest_frames[frame.get_version_key()];
     if (latest == nullptr || get_rank(*latest) <= get_rank(frame)) latest = &frame;
   }
   std::vector<Frame*> data_frames;
@@ -30,11 +30,10 @@ Task<Result<void>> Destager::destage_frames(std::deque<Frame>& frames) {
   for (const auto& [key, frame] : latest_frames) {
     if (!needs_record(*frame)) continue;
     if (frame->block.data.empty()) {
-      metadata_.append_logged_record(
-          {key, {frame->block.version, frame->is_damaged ? kLostSlot : kZeroSlot}});
+      metadata_.append_logged_record(frame->make_claim(frame->is_damaged ? kLostSlot : kZeroSlot));
     } else {
       data_frames.push_back(frame);
-      keys.push_back(key);
+      keys.push_back(key.block);
     }
   }
   const Placement placement = spill_policy_.select_placement(keys);
@@ -54,9 +53,10 @@ Task<Result<void>> Destager::destage_frames(std::deque<Frame>& frames) {
 bool Destager::needs_record(const Frame& frame) const {
   // A corrupt slot of the same version can become readable again, so it stays.
   return !frame.is_dropped &&
-         !metadata_.find_superseding_write(frame.get_key(), frame.block.version) &&
+         !metadata_.find_superseding_write(frame.get_version_key(), frame.block.version) &&
          !(frame.is_damaged &&
-           metadata_.get_index().get_entry(frame.get_key()).version == frame.block.version);
+           metadata_.get_index().get_version(frame.get_version_key()).entry.version ==
+               frame.block.version);
 }
 
 Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Placement placement) {
@@ -139,8 +139,7 @@ Result<void> Destager::claim_run(std::span<Frame* const>& frames, Placement plac
     const BlockKey key = frame.get_key();
     const Result<uint32_t> slot = metadata_.find_slot(key, placement);
     if (!run.empty() && slot != run.back().claim.entry.slot + 1) break;
-    run.push_back(
-        {&frame, metadata_.claim_logged_slot(key, {frame.block.version, EVAC_TRY(slot)})});
+    run.push_back({&frame, metadata_.claim_logged_slot(frame.make_claim(EVAC_TRY(slot)))});
     append_slot_pages(layout_.uuid, key, frame.block, metadata_.get_join(key.extent), pages);
   }
   return {};

@@ -95,29 +95,32 @@ void DiskLog::notify_observer() {
   commit_observer_(commit_position_);
 }
 
-Task<Result<Block>> DiskLog::read_block(BlockKey key, IoPriority priority,
+Task<Result<Block>> DiskLog::read_block(VersionKey key, IoPriority priority,
                                         std::function<void()> on_start) {
   if (priority == IoPriority::scrub) {
-    EVAC_CO_TRY(co_await wait_for_frames(key.extent, std::vector{key.index}));
-  } else if (const Frame* frame = writes_.find_visible_frame(key);
+    EVAC_CO_TRY(
+        co_await wait_for_frames(key.block.extent, std::vector{key.block.index}, key.limit));
+  } else if (const Frame* frame = writes_.find_frame_at(key);
              frame != nullptr && !metadata_.get_journal().has_failed()) {
     Block block = frame->block;
     if (on_start) on_start();
     co_return block;
   }
   Result<Block> block = co_await reader_.read_block(key, priority, std::move(on_start));
-  const Frame* const newer = writes_.find_visible_frame(key);
+  const Frame* const newer = writes_.find_frame_at(key);
   if (newer == nullptr || metadata_.get_journal().has_failed()) co_return block;
   co_return newer->block;
 }
 
 Task<std::vector<Block>> DiskLog::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                              IoPriority priority, std::function<void()> on_start) {
-  if (priority == IoPriority::scrub && !co_await wait_for_frames(extent, indices)) co_return {};
+                                              Layer limit, IoPriority priority,
+                                              std::function<void()> on_start) {
+  if (priority == IoPriority::scrub && !co_await wait_for_frames(extent, indices, limit))
+    co_return {};
   std::map<uint32_t, Block> logged_blocks;
   const auto add_logged_blocks = [&] {
     if (metadata_.get_journal().has_failed()) return;
-    for (const Frame* frame : writes_.list_visible_frames(extent)) {
+    for (const Frame* frame : writes_.list_frames_at(extent, limit)) {
       logged_blocks[frame->block.index] = frame->block;
     }
   };
@@ -125,7 +128,7 @@ Task<std::vector<Block>> DiskLog::read_blocks(ExtentId extent, std::vector<uint3
   std::vector<uint32_t> stored_indices = indices;
   std::erase_if(stored_indices, [&](uint32_t index) { return logged_blocks.contains(index); });
   if (stored_indices.empty() && !indices.empty() && on_start) std::exchange(on_start, {})();
-  std::vector<Block> stored = co_await reader_.read_blocks(extent, std::move(stored_indices),
+  std::vector<Block> stored = co_await reader_.read_blocks(extent, std::move(stored_indices), limit,
                                                            priority, std::move(on_start));
   add_logged_blocks();
   if (logged_blocks.empty()) co_return stored;
@@ -183,7 +186,8 @@ bool DiskLog::can_log_block(BlockKey key, const Block& block) const {
   return key.index < layout_.extent_blocks &&
          (block.data.empty() || block.data.size() == kBlockSize) &&
          block.version > metadata_.get_index().get_entry(key).version &&
-         !metadata_.find_superseding_write(key, block.version) &&
+         block.layer != kHeadLimit && writer_.can_store_layer(block.layer) &&
+         !metadata_.find_superseding_write({key}, block.version) &&
          !writer_.has_request_from(key, block.version) &&
          std::ranges::none_of(writes_.get_frames(), has_same_version) &&
          std::ranges::none_of(barriers_,
@@ -208,9 +212,10 @@ bool DiskLog::add_frames(ExtentId extent, std::span<const Block> blocks, SpaceCl
   for (const Block& block : blocks) {
     const BlockKey key{extent, block.index};
     if (!can_log_block(key, block)) break;
+    const BlockInfo head = writes_.get_block_info(key);
     const Result<bool> is_charged = metadata_.reserve_logged_write(
-        key, block.data.empty(), writes_.get_block_info(key).state != BlockState::zero,
-        space_class);
+        {key, block.layer}, block.data.empty(),
+        head.state != BlockState::zero && head.layer == block.layer, space_class);
     if (!is_charged) break;
     charges.push_back(*is_charged);
   }
@@ -352,9 +357,10 @@ Task<Result<void>> DiskLog::run_after_release(Scope scope, uint64_t end_number,
   co_return co_await operation;
 }
 
-Task<Result<void>> DiskLog::wait_for_frames(ExtentId extent, std::vector<uint32_t> indices) {
+Task<Result<void>> DiskLog::wait_for_frames(ExtentId extent, std::vector<uint32_t> indices,
+                                            Layer limit) {
   uint64_t end_number = 0;
-  for (const Frame* frame : writes_.list_visible_frames(extent)) {
+  for (const Frame* frame : writes_.list_frames_at(extent, limit)) {
     if (std::ranges::count(indices, frame->block.index) > 0)
       end_number = std::max(end_number, frame->number + 1);
   }

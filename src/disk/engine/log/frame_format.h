@@ -7,16 +7,19 @@
 namespace evac::store {
 
 /// These limits let a FrameHeader fit in its page.
-inline constexpr size_t kMaximumRequestFrames = 40;
+inline constexpr size_t kMaximumRequestFrames = 36;
 inline constexpr size_t kMaximumRingStreams = 128;
 
 struct FrameIdentity {
+  static constexpr size_t kPositionalFieldCount = 5;
+
   uint64_t stream = 0;
   /// Ascends over all streams of one disk.
   uint64_t number = 0;
   BlockKey key;
   Version version;
   bool is_zero = false;
+  Layer layer = Layer::base;
 };
 
 /// The first page of a frame. The frames of one request differ only in `sequence`, `identity` and

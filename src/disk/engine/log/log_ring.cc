@@ -310,7 +310,8 @@ void LogRing::add_frame(FrameId id, const Entry& entry) {
                                  id.number,
                                  {entry.logged.extent, block.index},
                                  block.version,
-                                 block.data.empty()});
+                                 block.data.empty(),
+                                 block.layer});
 }
 
 Task<void> LogRing::write_request(IoStream& stream, std::vector<Buffer> pages) {

@@ -5,7 +5,7 @@ namespace {
 
 BlockInfo describe_frame(const Frame& frame) {
   return {frame.block.index, frame.block.version,
-          frame.block.data.empty() ? BlockState::zero : BlockState::data};
+          frame.block.data.empty() ? BlockState::zero : BlockState::data, frame.block.layer};
 }
 
 }  // namespace
@@ -16,6 +16,7 @@ Frame* LoggedWrites::find_frame(uint64_t number) {
 
 Frame& LoggedWrites::add_frame(LoggedBlock logged) {
   logged.number = get_end_number();
+  if (logged.block.layer != Layer::base) ++layered_frame_count_;
   return frames_.emplace_back(std::move(logged));
 }
 
@@ -47,15 +48,16 @@ void LoggedWrites::release_first_frame() {
   const auto latest = latest_frames_.find(frame.get_key());
   if (latest != latest_frames_.end() && latest->second == &frame) latest_frames_.erase(latest);
   counted_state_.reset();
+  if (frame.block.layer != Layer::base) --layered_frame_count_;
   frames_.pop_front();
   ++first_number_;
 }
 
-bool LoggedWrites::is_newer(const Frame& frame) const {
-  const Version stored = index_.get_entry(frame.get_key()).version;
-  return frame.block.version > stored ||
-         (frame.block.version == stored && frame.state != FrameState::resolved &&
-          index_.is_corrupt(frame.get_key()));
+bool LoggedWrites::is_newer(const Frame& frame, Layer limit) const {
+  const StoredVersion stored = index_.get_version({frame.get_key(), limit});
+  return frame.block.version > stored.entry.version ||
+         (frame.block.version == stored.entry.version && frame.state != FrameState::resolved &&
+          stored.is_corrupt);
 }
 
 const Frame* LoggedWrites::find_visible_frame(BlockKey key) const {
@@ -72,13 +74,87 @@ std::vector<const Frame*> LoggedWrites::list_visible_frames(ExtentId extent) con
   return frames;
 }
 
+const Frame* LoggedWrites::find_frame_at(VersionKey key) const {
+  if (key.limit == kHeadLimit) return find_visible_frame(key.block);
+  const std::vector<const Frame*> frames = list_frames_at(key.block.extent, key.limit);
+  const auto found = std::ranges::find(frames, key.block, &Frame::get_key);
+  return found != frames.end() ? *found : nullptr;
+}
+
+std::vector<const Frame*> LoggedWrites::list_frames_at(ExtentId extent, Layer limit) const {
+  if (limit == kHeadLimit) return list_visible_frames(extent);
+  std::map<uint32_t, const Frame*> latest_frames;
+  for (const Frame& frame : frames_) {
+    if (frame.extent != extent || !frame.is_acknowledged || frame.is_dropped ||
+        frame.block.layer > limit || !is_newer(frame, limit)) {
+      continue;
+    }
+    const Frame*& latest = latest_frames[frame.block.index];
+    if (latest == nullptr || latest->block.version <= frame.block.version) latest = &frame;
+  }
+  const auto frames = std::views::values(latest_frames);
+  return {frames.begin(), frames.end()};
+}
+
+std::map<BlockKey, VersionChain> LoggedWrites::get_logged_chains(
+    std::optional<ExtentId> extent) const {
+  std::map<BlockKey, VersionChain> chains;
+  if (layered_frame_count_ == 0 && index_.get_layers().get_blocks().empty()) return chains;
+  for (const Frame& frame : frames_) {
+    if (extent.value_or(frame.extent) != frame.extent || !frame.is_acknowledged ||
+        frame.is_dropped || !is_newer(frame, frame.block.layer)) {
+      continue;
+    }
+    const auto [position, is_added] = chains.try_emplace(frame.get_key());
+    VersionChain& chain = position->second;
+    if (is_added) chain = index_.get_chain(frame.get_key());
+    const StoredVersion* const stored = find_version(chain, frame.block.layer);
+    if (stored != nullptr && stored->entry.version > frame.block.version) continue;
+    // A frame has no slot yet, and any slot number marks it as data.
+    const uint32_t slot = frame.block.data.empty() ? kZeroSlot : 0;
+    insert_version(chain, {frame.block.layer, {frame.block.version, slot}});
+  }
+  return chains;
+}
+
+void LoggedWrites::count_logged_versions(RetainedSummary& summary,
+                                         std::optional<ExtentId> extent) const {
+  for (const auto& [key, chain] : get_logged_chains(extent)) {
+    count_retained_versions(summary, key.index, get_retained_versions(chain), 1);
+    count_retained_versions(summary, key.index, get_retained_versions(index_.get_chain(key)), -1);
+  }
+}
+
+BlockInfo LoggedWrites::get_version_info(VersionKey key) const {
+  const Frame* const frame = find_frame_at(key);
+  return frame != nullptr ? describe_frame(*frame)
+                          : describe_version(key.block.index, index_.get_version(key));
+}
+
+std::vector<BlockInfo> LoggedWrites::get_retained_table(ExtentId extent, uint32_t first_index,
+                                                        uint32_t count) const {
+  std::map<BlockKey, VersionChain> chains = get_logged_chains(extent);
+  for (const auto& [key, layers] : index_.get_layers().get_extent_blocks(extent, first_index)) {
+    if (key.index - first_index >= count) break;
+    chains.try_emplace(key, index_.get_chain(key));
+  }
+  std::vector<BlockInfo> table;
+  for (const auto& [key, chain] : chains) {
+    if (key.index < first_index || key.index - first_index >= count) continue;
+    for (const StoredVersion& stored : get_retained_versions(chain)) {
+      table.push_back(describe_version(key.index, stored));
+    }
+  }
+  return table;
+}
+
 bool LoggedWrites::has_incomplete_write(ExtentId extent, Version highest_version,
                                         std::optional<uint32_t> index) const {
   return std::ranges::any_of(frames_, [&](const Frame& frame) {
     return !frame.is_acknowledged && frame.extent == extent &&
            index.value_or(frame.block.index) == frame.block.index &&
            frame.block.version <= highest_version &&
-           (frame.state == FrameState::incomplete || is_newer(frame));
+           (frame.state == FrameState::incomplete || is_newer(frame, frame.block.layer));
   });
 }
 
@@ -95,8 +171,10 @@ std::vector<ExtentId> LoggedWrites::list_extents() const {
 
 std::vector<ExtentId> LoggedWrites::list_corrupt_extents() const {
   std::vector<ExtentId> extents = index_.list_corrupt_extents();
-  std::erase_if(extents,
-                [&](ExtentId extent) { return get_summary(extent).corrupt_block_count == 0; });
+  std::erase_if(extents, [&](ExtentId extent) {
+    const ExtentSummary summary = get_summary(extent);
+    return summary.corrupt_block_count + summary.retained.corrupt_block_count == 0;
+  });
   return extents;
 }
 
@@ -112,6 +190,7 @@ ExtentSummary LoggedWrites::get_summary(ExtentId extent) const {
     if (stored.state != BlockState::zero) --summary.data_block_count;
     if (stored.state == BlockState::corrupt) --summary.corrupt_block_count;
   }
+  count_logged_versions(summary.retained, extent);
   return summary;
 }
 
@@ -171,7 +250,10 @@ uint64_t LoggedWrites::get_data_block_count(uint64_t index_state) const {
     added_block_count_ = 0;
     for (const auto& [key, frame] : latest_frames_) added_block_count_ += count_added_blocks(frame);
   }
-  return index_.get_data_block_count() + added_block_count_;
+  RetainedSummary difference;
+  count_logged_versions(difference, std::nullopt);
+  return index_.get_data_block_count() + added_block_count_ +
+         static_cast<int32_t>(difference.data_block_count);
 }
 
 }  // namespace evac::store

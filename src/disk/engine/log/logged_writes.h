@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "disk/engine/log/frame_format.h"
+#include "disk/engine/pending_writes.h"
 
 namespace evac::store {
 
@@ -18,6 +19,10 @@ enum class FrameState : uint8_t {
 /// One block of a logged write.
 struct Frame : LoggedBlock {
   BlockKey get_key() const { return {extent, block.index}; }
+  VersionKey get_version_key() const { return {get_key(), block.layer}; }
+  SlotClaim make_claim(uint32_t slot) const {
+    return {.key = get_key(), .entry = {block.version, slot}, .layer = block.layer};
+  }
 
   FrameState state = FrameState::incomplete;
   TimePoint arrival_time = get_now();
@@ -55,6 +60,9 @@ class LoggedWrites {
   /// Returns the latest acknowledged frame of the block, unless the index supersedes it.
   const Frame* find_visible_frame(BlockKey key) const;
   std::vector<const Frame*> list_visible_frames(ExtentId extent) const;
+  /// Like the previous two, in the layers up to a limit.
+  const Frame* find_frame_at(VersionKey key) const;
+  std::vector<const Frame*> list_frames_at(ExtentId extent, Layer limit) const;
   size_t count_visible_frames() const { return latest_frames_.size(); }
   /// True for an unacknowledged frame that a replay would store.
   bool has_incomplete_write(ExtentId extent, Version highest_version,
@@ -69,19 +77,30 @@ class LoggedWrites {
   RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
   /// `index_state` is any value that changes with each commit.
   uint64_t get_data_block_count(uint64_t index_state) const;
+  /// These implement LayerStore.
+  BlockInfo get_version_info(VersionKey key) const;
+  std::vector<BlockInfo> get_retained_table(ExtentId extent, uint32_t first_index,
+                                            uint32_t count) const;
 
  private:
   /// Replaces or adds the rows of the visible frames among `count` blocks from `first_index`.
   /// Returns the indices of those blocks, in ascending order.
   std::vector<uint32_t> overlay_rows(std::vector<BlockInfo>& rows, ExtentId extent,
                                      uint32_t first_index, uint32_t count) const;
-  bool is_newer(const Frame& frame) const;
   /// Returns what `frame`, which may be null, adds to the data blocks of the index.
   int64_t count_added_blocks(const Frame* frame) const;
+  bool is_newer(const Frame& frame, Layer limit = kHeadLimit) const;
+  /// Returns the records that the blocks with acknowledged frames have after a destaging, in
+  /// `extent` or in all extents. It is empty if none of them can be retained.
+  std::map<BlockKey, VersionChain> get_logged_chains(std::optional<ExtentId> extent) const;
+  /// Adds the difference that the frames make to `summary`.
+  void count_logged_versions(RetainedSummary& summary, std::optional<ExtentId> extent) const;
 
   const BlockIndex& index_;
   uint64_t first_number_;
   std::deque<Frame> frames_;
+  /// Of the frames outside Layer::base.
+  size_t layered_frame_count_ = 0;
   /// The acknowledged frame with the highest version of each block.
   std::map<BlockKey, const Frame*> latest_frames_;
   /// The sum of count_added_blocks for those, and the `index_state` for which it is valid.

@@ -133,6 +133,7 @@ class RingScan {
       if (!identity || !contents.streams.contains(identity->stream)) continue;
       LoggedBlock logged{identity->number, identity->key.extent,
                          Block{identity->key.index, identity->version}};
+      logged.block.layer = identity->layer;
       if (!identity->is_zero) {
         logged.is_damaged = header == nullptr || !co_await read_data(*header, logged.block);
       }
@@ -161,8 +162,9 @@ class RingScan {
   /// Returns false, and leaves `block` without data, if the frame's data is not intact.
   Task<bool> read_data(const FrameHeader& header, Block& block) {
     const auto accept_data = [&](const Buffer& frame) {
-      const Block candidate{block.index, block.version, header.data_checksum,
-                            frame.slice(kPageSize, kBlockSize), header.data_hash};
+      const Block candidate{block.index,          block.version,
+                            header.data_checksum, frame.slice(kPageSize, kBlockSize),
+                            header.data_hash,     block.layer};
       if (!is_intact(candidate)) return false;
       intact_blocks_[header.sequence] = candidate;
       return true;

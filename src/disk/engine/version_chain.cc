@@ -1,0 +1,55 @@
+#include "disk/engine/version_chain.h"
+
+#include <algorithm>
+
+namespace evac::store {
+
+const StoredVersion* find_version(std::span<const StoredVersion> chain, Layer limit) {
+  const auto end = std::ranges::upper_bound(chain, limit, {}, &StoredVersion::layer);
+  return end == chain.begin() ? nullptr : &*std::prev(end);
+}
+
+const StoredVersion* find_slot_owner(std::span<const StoredVersion> chain, uint32_t slot) {
+  const auto owner = std::ranges::find_if(chain, [&](const StoredVersion& stored) {
+    return stored.entry.has_slot() && stored.entry.slot == slot;
+  });
+  return owner == chain.end() ? nullptr : &*owner;
+}
+
+void insert_version(VersionChain& chain, const StoredVersion& added, Version replaced_version) {
+  const Version version = added.entry.version;
+  const auto replaced = std::ranges::remove_if(chain, [&](const StoredVersion& stored) {
+    return stored.entry.version < version
+               ? stored.layer >= added.layer
+               : stored.entry.version <= std::max(version, replaced_version);
+  });
+  chain.erase(replaced.begin(), replaced.end());
+  if (version == Version{}) return;
+  const auto next = std::ranges::find_if(
+      chain, [&](const StoredVersion& stored) { return stored.entry.version > version; });
+  EVAC_CHECK(next == chain.end() || next->layer > added.layer);
+  chain.insert(next, added);
+}
+
+LayerChange make_layer_change(uint32_t index, const VersionChain& previous,
+                              const VersionChain& next) {
+  std::span<const StoredVersion> erased = get_retained_versions(previous);
+  std::span<const StoredVersion> added = get_retained_versions(next);
+  while (!erased.empty() && !added.empty() && erased.front().is_same_record(added.front())) {
+    erased = erased.subspan(1);
+    added = added.subspan(1);
+  }
+  while (!erased.empty() && !added.empty() && erased.back().is_same_record(added.back())) {
+    erased = erased.first(erased.size() - 1);
+    added = added.first(added.size() - 1);
+  }
+  LayerChange change{.index = index, .head = encode_head(next)};
+  if (!erased.empty()) {
+    change.first_erased_layer = erased.front().layer;
+    change.end_erased_layer = Layer{std::to_underlying(erased.back().layer) + 1};
+  }
+  for (const StoredVersion& stored : added) change.retained.push_back(LayerRecord::encode(stored));
+  return change;
+}
+
+}  // namespace evac::store

@@ -1,0 +1,253 @@
+#include <gtest/gtest.h>
+
+#include "disk/engine/log/frame_format.h"
+#include "support/journal_damage.h"
+#include "support/store_fixture.h"
+
+namespace evac::layer_test {
+namespace {
+
+/// The layer and the version counter of each record of a block, from the lowest to the head.
+using Records = std::vector<std::pair<uint64_t, uint64_t>>;
+
+Block make_layered_block(uint32_t index, uint64_t layer, uint64_t counter, bool is_zero = false) {
+  Block block = is_zero ? make_zero_block(index, counter) : make_data_block(index, counter);
+  block.layer = Layer{layer};
+  return block;
+}
+
+class LayerTest : public testing::Test, protected StoreFixture {
+ protected:
+  LayerTest() : StoreFixture(8 * kMiB, 128) { EVAC_CHECK(reopen().has_value()); }
+
+  void write_records(const Records& records) {
+    for (const auto& [layer, counter] : records) {
+      ASSERT_TRUE(write(extent_, make_layered_block(0, layer, counter)));
+    }
+  }
+  Result<Block> read_version(uint64_t limit) {
+    return runtime.run(store->read_version(extent_, 0, Layer{limit}, IoPriority::client));
+  }
+  Result<void> erase_version(uint64_t layer, uint64_t counter) {
+    return runtime.run(
+        store->erase_versions(extent_, {{.version = {1, counter}, .layer = Layer{layer}}}));
+  }
+  uint64_t count_used_blocks() const { return store->get_usage().used_bytes / kBlockSize; }
+
+  void expect_records(const Records& expected) {
+    std::vector<BlockInfo> rows = store->get_retained_table(extent_, 0, 1);
+    rows.push_back(store->get_block_info(extent_, 0));
+    Records records;
+    for (const BlockInfo& row : rows) {
+      records.emplace_back(std::to_underlying(row.layer), row.version.minor);
+      const Result<Block> block = read_version(records.back().first);
+      ASSERT_TRUE(block);
+      EXPECT_EQ(block->version, row.version);
+      EXPECT_EQ(block->layer, row.layer);
+      EXPECT_TRUE(row.state == BlockState::zero ? block->data.empty() : has_expected_data(*block));
+    }
+    EXPECT_EQ(records, expected);
+  }
+  void expect_durable_records(const Records& expected) {
+    expect_records(expected);
+    const RetainedSummary summary = store->get_summary(extent_).retained;
+    ASSERT_TRUE(reopen());
+    expect_records(expected);
+    ASSERT_TRUE(write_checkpoint() && reopen());
+    expect_records(expected);
+    EXPECT_EQ(store->get_summary(extent_).retained, summary);
+    EXPECT_FALSE(store->is_salvaged());
+  }
+
+  const ExtentId extent_ = make_extent(0);
+  const store::Layout layout_{{.size_bytes = 8 * kMiB}};
+};
+
+TEST_F(LayerTest, WriteReplacesOnlyItsOwnLayerAndReadFollowsTheLimit) {
+  write_records({{3, 1}, {3, 2}, {7, 3}, {9, 4}, {9, 5}});
+  expect_durable_records({{3, 2}, {7, 3}, {9, 5}});
+  EXPECT_EQ(count_used_blocks(), 3);
+  EXPECT_EQ(read_version(2)->version, Version{});
+  EXPECT_EQ(read_version(6)->version.minor, 2);
+  EXPECT_EQ(read(extent_, 0)->version.minor, 5);
+}
+
+TEST_F(LayerTest, WriteReplacesLowerVersionsOfHigherLayers) {
+  write_records({{0, 1}, {2, 2}, {4, 3}, {6, 4}, {8, 9}, {1, 5}});
+  expect_durable_records({{0, 1}, {1, 5}, {8, 9}});
+  write_records({{0, 10}});
+  expect_durable_records({{0, 10}});
+  EXPECT_EQ(count_used_blocks(), 1);
+}
+
+TEST_F(LayerTest, EveryOrderOfWritesGivesTheSameRecordsAndDigests) {
+  Records records{{0, 1}, {1, 3}, {2, 2}, {3, 4}};
+  std::set<std::pair<uint64_t, uint64_t>> digests;
+  do {
+    store->drop_extent(extent_);
+    write_records(records);
+    expect_records({{0, 1}, {1, 3}, {3, 4}});
+    const ExtentSummary summary = store->get_summary(extent_);
+    digests.emplace(summary.digest, summary.retained.digest);
+  } while (std::ranges::next_permutation(records).found);
+  ASSERT_EQ(digests.size(), 1);
+  ASSERT_TRUE(erase_version(1, 3));
+  EXPECT_EQ(store->get_summary(extent_).digest, digests.begin()->first);
+  EXPECT_NE(store->get_summary(extent_).retained.digest, digests.begin()->second);
+}
+
+TEST_F(LayerTest, QueuedWritesOfDifferentLayersDoNotMerge) {
+  write_records({{1, 1}});
+  TaskScope writes;
+  const auto write_layer = [&](uint64_t layer) -> Task<void> {
+    EXPECT_TRUE(co_await store->write_block(extent_, make_layered_block(0, layer, layer),
+                                            IoPriority::client, SpaceClass::client));
+  };
+  Records expected{{1, 1}};
+  for (uint64_t layer = 2; layer < 80; ++layer) {
+    writes.spawn(write_layer(layer));
+    expected.emplace_back(layer, layer);
+  }
+  runtime.run(writes.join());
+  expect_durable_records(expected);
+}
+
+TEST_F(LayerTest, ErasureNeedsTheStoredVersionAndPromotesThePredecessorOfAHead) {
+  write_records({{0, 1}, {1, 2}, {2, 3}, {3, 4}});
+  ASSERT_TRUE(erase_version(1, 3) && erase_version(2, 3) && erase_version(3, 4));
+  expect_durable_records({{0, 1}, {1, 2}});
+  ASSERT_TRUE(erase_version(0, 1) && erase_version(1, 2) && reopen());
+  EXPECT_TRUE(store->list_extents().empty());
+}
+
+TEST_F(LayerTest, FullDiskRefusesOnlyAFirstOverwriteAndErasureFreesSpace) {
+  uint64_t layer = 0;
+  while (write(extent_, make_layered_block(0, layer, layer + 1))) ++layer;
+  EXPECT_EQ(write(extent_, make_layered_block(0, layer, 200)).error().code, ErrorCode::no_space);
+  EXPECT_EQ(count_used_blocks(), layer);
+  EXPECT_TRUE(write(extent_, make_layered_block(0, layer - 1, 201)));
+  // More rounds than the disk has slots, so that a leaked slot fails the test.
+  for (uint64_t counter = 300; counter < 600; ++counter) {
+    const BlockInfo oldest = store->get_retained_table(extent_, 0, 1).front();
+    ASSERT_TRUE(runtime.run(store->erase_versions(extent_, {oldest})));
+    ASSERT_TRUE(write(extent_, make_layered_block(0, counter, counter)));
+  }
+  EXPECT_TRUE(write(extent_, make_layered_block(0, 600, 600, /*is_zero=*/true)));
+}
+
+TEST_F(LayerTest, HoldOfAReservedExtentDoesNotAdmitRetainedBlocks) {
+  store->set_quota(extent_, 8);
+  const uint64_t limit_bytes = store->get_usage().get_limit(SpaceClass::client);
+  uint64_t layer = 0;
+  while (write(extent_, make_layered_block(0, layer, layer + 1))) ++layer;
+  EXPECT_EQ(store->get_usage().get_committed_bytes(), limit_bytes);
+  for (uint32_t index = 1; index < 8; ++index) {
+    EXPECT_TRUE(write(extent_, make_layered_block(index, layer, 200)));
+  }
+}
+
+TEST_F(LayerTest, FloorKeepsATrimRecordThatCoversARetainedVersion) {
+  write_records({{0, 1}});
+  ASSERT_TRUE(write(extent_, make_layered_block(0, 1, 2, /*is_zero=*/true)));
+  ASSERT_TRUE(runtime.run(store->raise_floor(extent_, {1, 5})));
+  expect_durable_records({{0, 1}, {1, 2}});
+  EXPECT_TRUE(read_version(1)->data.empty());
+}
+
+TEST_F(LayerTest, TrimOfARangeReplacesTheLayersOfItsBlocks) {
+  ASSERT_TRUE(write_batch(extent_, make_data_blocks(0, 8, 1)));
+  ASSERT_TRUE(write_batch(extent_, {make_layered_block(0, 1, 2), make_layered_block(4, 1, 2)}));
+  ASSERT_TRUE(runtime.run(
+      store->trim_range(extent_, 0, 8, {1, 3}, IoPriority::client, SpaceClass::client)));
+  expect_durable_records({{0, 3}});
+  EXPECT_EQ(count_used_blocks(), 0);
+}
+
+TEST_F(LayerTest, CopiedTrimsRetainTheDataOfEachBlock) {
+  ASSERT_TRUE(write_batch(extent_, make_data_blocks(0, 2, 1)));
+  ASSERT_TRUE(write_batch(extent_, {make_layered_block(0, 1, 2, /*is_zero=*/true),
+                                    make_layered_block(1, 1, 2, /*is_zero=*/true)}));
+  expect_durable_records({{0, 1}, {1, 2}});
+  EXPECT_EQ(runtime.run(store->read_versions(extent_, {0, 1}, Layer::base, IoPriority::repair))
+                .at(1)
+                .version.minor,
+            1);
+}
+
+TEST_F(LayerTest, ChangeOfVersionKeepsItsLayerAndItsSlotWhenItIsRetained) {
+  write_records({{0, 1}, {1, 2}});
+  ASSERT_TRUE(runtime.run(store->change_version(extent_, 0, {1, 2}, {1, 3})));
+  write_records({{2, 4}});
+  ASSERT_TRUE(write_checkpoint() && reopen());
+  Block block = read_version(1).value_or(Block());
+  EXPECT_EQ(block.layer, Layer{1});
+  EXPECT_EQ(std::exchange(block.version.minor, 2), 3);
+  EXPECT_TRUE(has_expected_data(block));
+  EXPECT_EQ(count_used_blocks(), 3);
+}
+
+TEST_F(LayerTest, CorruptRetainedVersionIsReportedAndReplaced) {
+  write_records({{1, 1}, {2, 2}});
+  disk->corrupt_byte(layout_.get_slot_offset(0) + 10000);
+  EXPECT_EQ(read_version(1).error().code, ErrorCode::corrupt);
+  write_records({{3, 3}});
+  EXPECT_EQ(store->get_version_info(extent_, 0, Layer{1}).state, BlockState::corrupt);
+  EXPECT_EQ(store->get_summary(extent_).corrupt_block_count, 0);
+  EXPECT_EQ(store->list_corrupt_extents(), std::vector{extent_});
+  ASSERT_TRUE(write_batch(extent_, {make_layered_block(0, 1, 1)}));
+  expect_durable_records({{1, 1}, {2, 2}, {3, 3}});
+  EXPECT_TRUE(store->list_corrupt_extents().empty());
+}
+
+TEST_F(LayerTest, LostRetainedVersionOutlastsARestartAndCanBeReverted) {
+  write_records({{0, 1}, {3, 5}});
+  ASSERT_TRUE(runtime.run(store->write_lost_version(extent_, {.version = {1, 4}, .layer = Layer{2}},
+                                                    SpaceClass::repair)));
+  ASSERT_TRUE(write_checkpoint() && reopen());
+  EXPECT_EQ(read_version(2).error().code, ErrorCode::corrupt);
+  ASSERT_TRUE(runtime.run(store->revert_block(extent_, make_layered_block(0, 1, 2), {1, 4})));
+  expect_durable_records({{0, 1}, {1, 2}, {3, 5}});
+}
+
+TEST_F(LayerTest, SalvageRestoresTheLayersFromSlotHeaders) {
+  write_records({{5, 6}, {2, 3}, {0, 1}, {3, 4}, {2, 5}});
+  erase_journal(*disk);
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(store->is_salvaged());
+  expect_records({{0, 1}, {2, 5}, {5, 6}});
+  ASSERT_TRUE(reopen());
+  expect_records({{0, 1}, {2, 5}, {5, 6}});
+}
+
+TEST_F(LayerTest, SuperblockGetsItsFeatureWithTheFirstLayer) {
+  write_records({{0, 1}});
+  EXPECT_EQ(store->get_superblock().required_features & store::kLayerFeature, 0);
+  EXPECT_EQ(write(extent_, make_layered_block(0, UINT64_MAX, 2)).error().code,
+            ErrorCode::invalid_argument);
+  write_records({{1, 2}});
+  ASSERT_TRUE(reopen());
+  EXPECT_NE(store->get_superblock().required_features & store::kLayerFeature, 0);
+}
+
+TEST(LayeredFrameTest, LargestHeaderFitsInItsPage) {
+  const store::FrameIdentity identity{
+      UINT64_MAX,
+      UINT64_MAX,
+      {{VolumeId{UINT64_MAX}, UINT32_MAX}, store::kMaximumExtentBlocks},
+      {UINT64_MAX, UINT64_MAX},
+      true,
+      Layer{UINT64_MAX - 1}};
+  const store::FrameHeader header{UINT64_MAX,
+                                  UINT64_MAX,
+                                  UINT64_MAX,
+                                  UINT64_MAX,
+                                  std::vector(store::kMaximumRingStreams, UINT64_MAX),
+                                  std::vector(store::kMaximumRequestFrames, identity),
+                                  identity,
+                                  UINT32_MAX,
+                                  UINT64_MAX};
+  EXPECT_LE(encode_value(header).size(), kPageSize - sizeof(store::PagePrefix));
+}
+
+}  // namespace
+}  // namespace evac::layer_test
