@@ -1,7 +1,7 @@
 # Snapshots: the design before its code
 
-**State: designed and modelled, not built.** No command creates a snapshot. `spec/snapshot.pml` checks the rules; the code design
-and all sizes below are reasoned from the source, and nothing is measured.
+**State: designed and modelled; only package A is built.** No command creates a snapshot. `spec/snapshot.pml` checks the rules; the other
+packages and all sizes below are reasoned from the source, and nothing is measured.
 
 ## The problem
 
@@ -69,7 +69,7 @@ inline constexpr Layer kHeadLimit{UINT64_MAX};
 // protocol/block.h
 struct Block { ...; Layer layer; };
 struct BlockInfo { ...; Layer layer; };
-struct ExtentSummary { ...; uint64_t retained_digest; uint32_t retained_block_count, retained_corrupt_count; };
+struct ExtentSummary { ...; RetainedSummary retained; };   // digest, data blocks, corrupt blocks
 // map/volume_layers.h; VolumeRecord::layers
 enum class SnapshotState : uint8_t { pending, ready, deleting };
 struct Boundary { Layer limit; SnapshotState state; };
@@ -98,6 +98,7 @@ virtual BlockInfo get_version_info(ExtentId, uint32_t index, Layer limit) const;
 virtual std::vector<BlockInfo> get_retained_table(ExtentId, uint32_t first_index, uint32_t count) const;
 virtual Task<Result<Block>> read_version(ExtentId, uint32_t index, Layer limit, IoPriority);
 virtual Task<std::vector<Block>> read_versions(ExtentId, std::vector<uint32_t> indices, Layer limit, IoPriority);
+virtual Task<Result<void>> write_lost_version(ExtentId, BlockInfo record, SpaceClass);
 /// Erases the records that still have these layers and versions. Needs no space.
 virtual Task<Result<void>> erase_versions(ExtentId, std::vector<BlockInfo> records);
 ```
@@ -115,8 +116,11 @@ An index for each (extent, layer) would reuse all present code, but layers never
 A record that only says "write in layer L" fails too. A checkpoint is interleaved with commits, so its replay can lack the head that such a write retains.
 
 - `merge_request` and `count_trim_run` must not combine layers. A trim outside layer 0 takes one record for each block.
-- Head layers need a packed form in memory and in checkpoints before large disks use them: a table of layers for each group of 64.
-- Until frames have layers, writes to a volume with a snapshot are direct, and so miss the latency target on hard disks.
+- **Open:** `LayerIndex` is a `std::map`, of about 100 bytes for each block with layers and 64 for each retained record (calculated). Large disks
+  need a packed form, such as a table of layers for each group of 64. A checkpoint also repeats the head of such a block.
+- **Open:** `has_slot`, `get_read_error_duration` and `change_version` take only the head, and the retained table is not in slot order.
+- Forty identities with layers overflow a frame's header (4,341 of 4,080 bytes), so a request of the ring has at most 36 frames.
+- The crash test found that a ring's scan dropped the layer of each intact frame. Every copy of a `Block` by its fields has that risk.
 
 ## Package B: replicas, synchronization and fsck
 

@@ -2,7 +2,7 @@
 
 #include "disk/engine/log/frame_format.h"
 #include "support/journal_damage.h"
-#include "support/store_fixture.h"
+#include "support/logged_server.h"
 
 namespace evac::layer_test {
 namespace {
@@ -135,6 +135,14 @@ TEST_F(LayerTest, FullDiskRefusesOnlyAFirstOverwriteAndErasureFreesSpace) {
   EXPECT_TRUE(write(extent_, make_layered_block(0, 600, 600, /*is_zero=*/true)));
 }
 
+TEST_F(LayerTest, DropFreesTheSlotsOfRetainedVersions) {
+  for (uint32_t count = 0; count < layout_.slot_count && !HasFailure(); ++count) {
+    write_records({{1, 1}, {2, 2}, {3, 3}});
+    store->drop_extent(extent_);
+    EXPECT_EQ(count_used_blocks(), 0);
+  }
+}
+
 TEST_F(LayerTest, HoldOfAReservedExtentDoesNotAdmitRetainedBlocks) {
   store->set_quota(extent_, 8);
   const uint64_t limit_bytes = store->get_usage().get_limit(SpaceClass::client);
@@ -188,13 +196,16 @@ TEST_F(LayerTest, ChangeOfVersionKeepsItsLayerAndItsSlotWhenItIsRetained) {
 
 TEST_F(LayerTest, CorruptRetainedVersionIsReportedAndReplaced) {
   write_records({{1, 1}, {2, 2}});
-  disk->corrupt_byte(layout_.get_slot_offset(0) + 10000);
-  EXPECT_EQ(read_version(1).error().code, ErrorCode::corrupt);
+  for (const uint32_t slot : {0, 1}) {
+    disk->corrupt_byte(layout_.get_slot_offset(slot) + 10000);
+    EXPECT_EQ(read_version(slot + 1).error().code, ErrorCode::corrupt);
+  }
   write_records({{3, 3}});
+  EXPECT_EQ(store->get_summary(extent_).retained.corrupt_block_count, 2);
   EXPECT_EQ(store->get_version_info(extent_, 0, Layer{1}).state, BlockState::corrupt);
   EXPECT_EQ(store->get_summary(extent_).corrupt_block_count, 0);
   EXPECT_EQ(store->list_corrupt_extents(), std::vector{extent_});
-  ASSERT_TRUE(write_batch(extent_, {make_layered_block(0, 1, 1)}));
+  ASSERT_TRUE(write_batch(extent_, {make_layered_block(0, 1, 1), make_layered_block(0, 2, 2)}));
   expect_durable_records({{1, 1}, {2, 2}, {3, 3}});
   EXPECT_TRUE(store->list_corrupt_extents().empty());
 }
@@ -227,6 +238,21 @@ TEST_F(LayerTest, SuperblockGetsItsFeatureWithTheFirstLayer) {
   write_records({{1, 2}});
   ASSERT_TRUE(reopen());
   EXPECT_NE(store->get_superblock().required_features & store::kLayerFeature, 0);
+}
+
+TEST(LayeredFrameTest, ErasureIncludesALoggedWrite) {
+  LoggedServer server(1, /*has_flash=*/true);
+  server.restart();
+  const auto& store = server.disks[0].store;
+  uint64_t layer = 0;
+  while (store->get_log_statistics().logged_write_count == 0) {
+    ASSERT_LT(++layer, 100);
+    ASSERT_TRUE(server.write(0, make_layered_block(0, layer, layer)));
+  }
+  const BlockInfo head = store->get_block_info(make_extent(0), 0);
+  ASSERT_TRUE(server.runtime.run(store->erase_versions(make_extent(0), {head})));
+  server.restart();
+  EXPECT_EQ(store->get_block_info(make_extent(0), 0).layer, Layer{layer - 1});
 }
 
 TEST(LayeredFrameTest, LargestHeaderFitsInItsPage) {
