@@ -13,7 +13,7 @@ void PendingWrites::add_write(const PendingWrite& write) {
 
 std::optional<PendingWrite> PendingWrites::take_durable_write(JournalPosition durable_position) {
   while (!writes_.empty() && writes_.front().position <= durable_position) {
-    const PendingWrite write = writes_.front();
+    PendingWrite write = writes_.front();
     if (!write.is_dropped) erase_lookup(writes_.front());
     writes_.pop_front();
     if (!write.is_dropped) return write;
