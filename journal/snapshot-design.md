@@ -119,6 +119,7 @@ A record that only says "write in layer L" fails too. A checkpoint is interleave
 - **Open:** `LayerIndex` is a `std::map`, of about 100 bytes for each block with layers and 64 for each retained record (calculated). Large disks
   need a packed form, such as a table of layers for each group of 64. A checkpoint also repeats the head of such a block.
 - **Open:** `has_slot`, `get_read_error_duration` and `change_version` take only the head, and the retained table is not in slot order.
+- **Open:** once a disk has layers, `get_summary` and `get_usage` scan its frames on each call. They need running totals.
 - Forty identities with layers overflow a frame's header (4,341 of 4,080 bytes), so a request of the ring has at most 36 frames.
 - The crash test found that a ring's scan dropped the layer of each intact frame. Every copy of a `Block` by its fields has that risk.
 
