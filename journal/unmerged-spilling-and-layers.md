@@ -5,7 +5,6 @@ These commits are ancestors through a merge that takes none of their contents, s
 | Commits | Contents | Why they are not in the product |
 |---|---|---|
 | fedf2aee, 90164d3d, e153d45f | Spill zones, four moves per disk, a read-back that reaches the medium, the scheduling limits of 9d38269, and their measurements | They fail seeds 65 (a write exceeds 0.3 s) and 250 of the CI's range. |
-| fff1b941..17d83467 | Snapshot layers in the engine and the log | Nothing uses them yet, and only the engine's tests have run. |
 
 Without spilling, the log on hard disks is slower than direct writes on busy servers: a rolling restart at 1.5 times the reference load has a longest
 write of 6 instead of 2.1 s (simulated). With it, that write takes 0.6 s.

@@ -81,6 +81,9 @@ struct SessionState {
   /// The generation of the latest activation of an existing token other than `last_writer`. It
   /// supersedes the standbys that have opened before.
   Generation contender_generation = Generation::none;
+  /// The latest generation under which a writer may send. A snapshot waits for the writer's report
+  /// while this is the volume's generation.
+  Generation claimed_generation = Generation::none;
   UnknownFields unknown_fields;
 };
 

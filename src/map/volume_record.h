@@ -6,6 +6,7 @@
 #include "map/format3_ownership.h"
 #include "map/host_addresses.h"
 #include "map/session_state.h"
+#include "map/volume_layers.h"
 
 namespace evac {
 
@@ -83,6 +84,7 @@ struct VolumeRecord {
   std::vector<OwnerAddresses> owner_addresses;
   SessionState sessions;
   VolumeFences fences;
+  VolumeLayers layers;
 
   VolumeRebuilds rebuilds;
   Format3Ownership format3;
@@ -91,17 +93,17 @@ struct VolumeRecord {
   /// The stored order. A new field, also of a member above, goes before `unknown_fields`.
   static auto tie_fields(auto& volume) {
     auto& old = volume.format3;
-    return std::tie(volume.id, volume.name, volume.size_bytes, volume.is_shared, volume.state,
-                    volume.generation, volume.creation_id, volume.owner, volume.fences.owners,
-                    old.former_owner, volume.settled_generation, old.challenge_count,
-                    volume.trash_time_left, volume.stripe_width, volume.stripe_unit_blocks,
-                    volume.reserved_bytes, volume.name_revision, volume.is_layout_unknown,
-                    volume.rebuilds.origin, old.preceding_generation, volume.owner_addresses,
-                    old.unfinished_generation, old.earlier_unfinished_generation,
-                    volume.fences.is_unconfirmed, old.host_caches, old.withdrawn_claims,
-                    volume.rebuilds.earlier_origins, old.host_cache_history,
-                    volume.rebuilds.preceding_claim, volume.fences.addition_revision,
-                    volume.fences.removal_revision, volume.sessions, volume.unknown_fields);
+    return std::tie(
+        volume.id, volume.name, volume.size_bytes, volume.is_shared, volume.state,
+        volume.generation, volume.creation_id, volume.owner, volume.fences.owners, old.former_owner,
+        volume.settled_generation, old.challenge_count, volume.trash_time_left, volume.stripe_width,
+        volume.stripe_unit_blocks, volume.reserved_bytes, volume.name_revision,
+        volume.is_layout_unknown, volume.rebuilds.origin, old.preceding_generation,
+        volume.owner_addresses, old.unfinished_generation, old.earlier_unfinished_generation,
+        volume.fences.is_unconfirmed, old.host_caches, old.withdrawn_claims,
+        volume.rebuilds.earlier_origins, old.host_cache_history, volume.rebuilds.preceding_claim,
+        volume.fences.addition_revision, volume.fences.removal_revision, volume.sessions,
+        volume.layers, volume.unknown_fields);
   }
 };
 

@@ -33,6 +33,8 @@ struct ReplicaHeader {
   Generation generation = Generation::none;
   /// Absent unless the sender has opened the volume by its name.
   std::optional<ObservedName> volume_name;
+  /// Reads, prefetches, tables and fetches cover the layers up to this one.
+  Layer limit = kHeadLimit;
 };
 
 /// The start of every answer from a replica.
@@ -61,6 +63,11 @@ struct ReplicaStatus {
   bool is_synchronizing = false;
   /// See StoreUsage::is_nearly_full.
   bool is_nearly_full = false;
+  /// The shard's view listed the request's `limit` as a boundary when the read completed. Only such
+  /// an answer counts for a snapshot.
+  bool has_boundary = false;
+  /// The volume's head layer at `map_revision`.
+  Layer head_layer = Layer::base;
 };
 
 /// What a read asks for beyond a replica's versions. The numeric values are part of the wire
@@ -175,6 +182,8 @@ struct GetTableRequest {
     std::vector<ZeroRange> zero_ranges;
     /// The replica has reserved `queried_version`, and has admitted no write with it.
     bool is_version_unused = false;
+    /// With `includes_retained`, the records below the heads, ascending by index and layer.
+    std::vector<BlockInfo> retained_blocks;
   };
 
   ReplicaHeader header;
@@ -189,6 +198,8 @@ struct GetTableRequest {
   bool accepts_ranges = false;
   /// A reserved version of a shared volume.
   Version queried_version;
+  /// Only with kHeadLimit.
+  bool includes_retained = false;
 };
 
 /// Starts or continues the synchronization of a replica from its peers. It answers within
