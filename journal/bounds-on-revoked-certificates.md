@@ -43,21 +43,25 @@ compromised witness can thus lock certificates out while no controller answers, 
   controller cannot tell the valid one from the revoked one, and a controller that waits for servers can get servers of the same age.
 - **An isolated controller** could wait, but it is what tells an operator why etcd is down. It has no blocks and commits nothing.
 
-## The map is not encrypted
+## Encryption of the map
 
 The cluster must return from a power loss without an operator, so a key for the map would be a file on the controllers' system disks. Where etcd runs beside a controller, whoever
 has that disk has the key, and no design avoids that: only a key outside the disk helps, such as system-disk encryption with a TPM. The map holds no block and no key.
 
 **Wrong guess:** that this made the whole row a limit. Encryption would protect a machine that runs etcd without a controller, which docs/sizing.md recommends, and images of the
-data directory. That part is an open bug. No option was built:
+data directory. The second option was built:
 
 | Option | Obstacle |
 |---|---|
-| Encrypt the values with the cluster key | An emptied controller gets that key from storage servers, which it authorizes by the map's revocations. A cluster of plaintext disks has no key. |
+| Encrypt the values with the cluster key | An emptied controller gets that key from storage servers, which it authorizes by the map's revocations. Servers exchange keys only after a registration, so a cold start with emptied controllers would deadlock. A cluster of plaintext disks has no key. |
 | A key in the controllers' credentials | The best one. A running cluster needs a step that enables it after all controllers have the key. Revocations must stay readable for the launchers, and the etcd keys of released names hold volume names. |
 | Encrypt the data directory | Needs root, and its key is on the same disk |
 
 With the first two, the values of an existing map stay plaintext until they change, because rewriting one changes its revision.
+
+The step that enables a key already existed: the rotation of the authority first distributes a trust to every controller, checks that, and only then uses it. So the key belongs to the authority, and needs no
+command of its own. A key that `certificates renew` added would have stopped the other controllers during a rolling update. Released names moved from the etcd keys into the values;
+a hash of the name would fall to a dictionary. Extent pages stay plaintext, since they hold only numbers and are nearly all of a large map. The cost is a new dependency: a replaced certificate directory needs the former key file.
 
 ## Tests and cost
 

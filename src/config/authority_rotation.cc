@@ -56,8 +56,8 @@ Result<size_t> take_rotation_step(const fs::path& directory, RotationStep step) 
   const fs::path other_authorities = directory / kOtherAuthoritiesName;
   if (step == RotationStep::trust && !has_path(other_authorities)) {
     EVAC_TRY(
-        create_directory_atomically(other_authorities, [](const fs::path& output) -> Result<void> {
-          EVAC_TRY(create_authorities(output));
+        create_directory_atomically(other_authorities, [&](const fs::path& output) -> Result<void> {
+          EVAC_TRY(create_authorities(output, directory / kAuthoritiesName));
           return write_text_file(output / kNewMarkerName, "");
         }));
   }

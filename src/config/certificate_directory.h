@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/result.h"
 
@@ -19,7 +20,9 @@ inline constexpr std::string_view kIssuedCertificatesName = ".issued";
 /// Holds an empty file for each revoked serial number.
 inline constexpr std::string_view kRevokedSerialsName = ".revoked";
 
-/// Creates the authorities of the cluster and of etcd in `directory`.
-Result<void> create_authorities(const std::filesystem::path& directory);
+/// Creates the authorities of the cluster and of etcd in `directory`, with a new key for the map
+/// and the map keys of the authorities in `former_directory`.
+Result<void> create_authorities(const std::filesystem::path& directory,
+                                const std::optional<std::filesystem::path>& former_directory);
 
 }  // namespace evac

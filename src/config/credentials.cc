@@ -10,6 +10,7 @@
 #include "config/atomic_directory.h"
 #include "config/certificate_directory.h"
 #include "config/installed_revocations.h"
+#include "config/map_key_file.h"
 #include "config/text_file.h"
 #include "config/units.h"
 #include "map/names.h"
@@ -89,6 +90,7 @@ Result<void> write_credentials(const fs::path& certificate_directory, Certificat
   if (role == kControllerRole) {
     EVAC_TRY(write_identity(certificate_directory, kEtcdAuthorityName, request,
                             output / kEtcdCredentialsName));
+    EVAC_TRY(install_map_keys(certificate_directory, output / kEtcdCredentialsName));
   }
   request.is_server = !is_user_role(role);
   EVAC_TRY(write_identity(certificate_directory, get_authority_name(role), request, output));
@@ -194,8 +196,9 @@ Result<void> issue_credentials(const fs::path& certificate_directory,
   EVAC_TRY(validate_certificate_request(request));
   EVAC_TRY(create_private_directory(certificate_directory));
   if (!has_authorities(certificate_directory)) {
-    EVAC_TRY(
-        create_directory_atomically(certificate_directory / kAuthoritiesName, create_authorities));
+    EVAC_TRY(create_directory_atomically(
+        certificate_directory / kAuthoritiesName,
+        [](const fs::path& output) { return create_authorities(output, std::nullopt); }));
   }
   const fs::path directory = certificate_directory / request.identity.name;
   if (std::error_code ignored_error; fs::exists(directory, ignored_error)) {
@@ -234,6 +237,7 @@ Result<void> update_trusted_authorities(const fs::path& certificate_directory,
   if (role == kControllerRole) {
     EVAC_TRY(write_authority_file(certificate_directory, kEtcdAuthorityName,
                                   directory / kEtcdCredentialsName));
+    EVAC_TRY(install_map_keys(certificate_directory, directory / kEtcdCredentialsName));
   }
   return write_authority_file(certificate_directory, get_authority_name(role), directory);
 }

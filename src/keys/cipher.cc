@@ -3,6 +3,7 @@
 #include <gcrypt.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
+#include <openssl/rand.h>
 #include <openssl/sha.h>
 
 #include <array>
@@ -18,6 +19,8 @@ using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>
 
 /// The integrity check value that key wrap adds.
 constexpr size_t kWrapOverhead = 8;
+constexpr size_t kNonceSize = 12;
+constexpr size_t kTagSize = 16;
 
 const uint8_t* to_input(const void* bytes) { return static_cast<const uint8_t*>(bytes); }
 
@@ -35,6 +38,24 @@ bool transform_bytes(const CipherContext& context, const void* source, size_t si
   return EVP_CipherUpdate(context.get(), static_cast<uint8_t*>(destination), &output_size,
                           to_input(source), static_cast<int>(size)) == 1 &&
          output_size > 0;
+}
+
+/// Applies AES-256-GCM to `text` in place. `tag` is written or verified.
+bool transform_sealed(std::string_view key, std::string_view nonce, std::string_view name,
+                      Direction direction, std::string& text, std::string& tag) {
+  const CipherContext context = create_context(EVP_aes_256_gcm(), key, direction);
+  const bool is_encryption = direction == Direction::encrypt;
+  const auto transfer_tag = [&](int operation) {
+    return EVP_CIPHER_CTX_ctrl(context.get(), operation, kTagSize, tag.data()) == 1;
+  };
+  int output_size = 0;
+  EVAC_CHECK(EVP_CipherInit_ex2(context.get(), nullptr, nullptr, to_input(nonce.data()), -1,
+                                nullptr) == 1);
+  EVAC_CHECK(name.empty() || transform_bytes(context, name.data(), name.size(), nullptr));
+  EVAC_CHECK(text.empty() || transform_bytes(context, text.data(), text.size(), text.data()));
+  return (is_encryption || transfer_tag(EVP_CTRL_AEAD_SET_TAG)) &&
+         EVP_CipherFinal_ex(context.get(), nullptr, &output_size) == 1 &&
+         (!is_encryption || transfer_tag(EVP_CTRL_AEAD_GET_TAG));
 }
 
 gcry_cipher_hd_t create_xts_handle(std::string_view disk_key) {
@@ -75,6 +96,28 @@ Result<std::string> unwrap_key(std::string_view cluster_key, std::string_view wr
   }
   disk_key.resize(kDiskKeySize);
   return disk_key;
+}
+
+std::string seal_value(std::string_view key, std::string_view name, std::string_view plaintext) {
+  std::string nonce(kNonceSize, '\0');
+  std::string text(plaintext);
+  std::string tag(kTagSize, '\0');
+  EVAC_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(nonce.data()), kNonceSize) == 1);
+  EVAC_CHECK(transform_sealed(key, nonce, name, Direction::encrypt, text, tag));
+  return nonce + text + tag;
+}
+
+std::optional<std::string> unseal_value(std::string_view key, std::string_view name,
+                                        std::string_view sealed) {
+  if (sealed.size() < kNonceSize + kTagSize) return std::nullopt;
+  std::string text(sealed.substr(kNonceSize, sealed.size() - kNonceSize - kTagSize));
+  std::string tag(sealed.substr(sealed.size() - kTagSize));
+  if (transform_sealed(key, sealed.substr(0, kNonceSize), name, Direction::decrypt, text, tag)) {
+    return text;
+  }
+  // The thread's TLS connections share the error queue.
+  ERR_clear_error();
+  return std::nullopt;
 }
 
 PageCipher::PageCipher(std::string_view disk_key, Direction direction)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -8,7 +9,7 @@
 
 struct gcry_cipher_handle;
 
-/// The cryptography of disk encryption; see docs/encryption.md.
+/// The cryptography of the disks and the map; see docs/encryption.md.
 namespace evac {
 
 inline constexpr size_t kClusterKeySize = 32;
@@ -22,6 +23,12 @@ Uuid compute_key_id(std::string_view secret);
 std::string wrap_key(std::string_view cluster_key, std::string_view disk_key);
 /// Returns ErrorCode::permission_denied unless `cluster_key` has wrapped `wrapped_key`.
 Result<std::string> unwrap_key(std::string_view cluster_key, std::string_view wrapped_key);
+
+/// AES-256-GCM. Returns a random nonce, the ciphertext and a tag that also authenticates `name`.
+std::string seal_value(std::string_view key, std::string_view name, std::string_view plaintext);
+/// Returns nothing unless `sealed` is a result of seal_value for `key` and `name`.
+std::optional<std::string> unseal_value(std::string_view key, std::string_view name,
+                                        std::string_view sealed);
 
 /// AES-128-XTS, with a page as the data unit and its index as the tweak. It is libgcrypt's, because
 /// that of OpenSSL 3.0 does not use the VAES instructions.

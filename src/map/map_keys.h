@@ -24,7 +24,7 @@ inline constexpr std::string_view kMaintenanceKey = "maintenance";
 inline constexpr std::string_view kVolumeCounterKey = "volume_counter";
 /// Holds the creation ids of the volumes deleted last, oldest first.
 inline constexpr std::string_view kDeletedVolumesKey = "deleted_volumes";
-/// Each key ends with a name that a volume has given up, and holds the disks of its first extent.
+/// Each key holds a name that a volume has given up, and the disks of its first extent.
 inline constexpr std::string_view kReleasedNamePrefix = "released_names/";
 /// Rewritten to obtain a revision that nobody else has.
 inline constexpr std::string_view kSequenceKey = "sequence";

@@ -1,11 +1,72 @@
-"""What the system disk of a machine that runs only etcd reveals."""
+"""What the system disk of a machine that runs only etcd reveals, and the keys that prevent it."""
 
-import pytest
+import shutil
+
+from harness.polling import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the map in etcd is not encrypted")
+def start_small_cluster(start_cluster):
+    return start_cluster(servers=3, disks_per_server=1, racks=3, gateways=0, tls=True)
+
+
+def is_in_etcd_log(cluster, name):
+    paths = list(cluster.directory.glob("etcd-*/**/*.wal"))
+    assert paths
+    return any(name.encode() in path.read_bytes() for path in paths)
+
+
 def test_data_directory_of_etcd_shows_no_volume_name(start_cluster):
-    cluster = start_cluster(servers=3, disks_per_server=1, racks=3, gateways=0)
-    cluster.create_volume("oncology-scans", "1MiB")
-    paths = cluster.directory.glob("etcd-*/**/*.wal")
-    assert [path for path in paths if b"oncology-scans" in path.read_bytes()] == []
+    cluster = start_small_cluster(start_cluster)
+    cluster.run("volume", "create", "oncology-scans", "--size", "1MiB")
+    cluster.run("volume", "rename", "oncology-scans", "cardiology-scans")
+    cluster.run("volume", "delete", "cardiology-scans")
+    assert is_in_etcd_log(cluster, "released_names/")
+    assert not is_in_etcd_log(cluster, "ology-scans")
+
+
+def restart_cluster(cluster):
+    cluster.stop_all()
+    cluster.start_all()
+
+
+def list_volume_names(cluster):
+    return {volume["name"] for volume in cluster.run_json("volume", "list")}
+
+
+def test_rotations_introduce_and_replace_the_key(start_cluster):
+    cluster = start_small_cluster(start_cluster)
+    # This yields the certificate directory and the plaintext map of an earlier release.
+    cluster.stop_all()
+    for path in list(cluster.directory.glob("certificates/**/map-keys")):
+        path.unlink()
+    for path in cluster.directory.glob("etcd-*/*"):
+        if path.is_dir():
+            shutil.rmtree(path)
+    cluster.run("cluster", "up", expected_status=1)
+    cluster.run("map", "reconcile")
+    cluster.start_all()
+    names = set()
+    for index, step in enumerate(["trust", "reissue", "retire"] * 2):
+        cluster.run("certificates", "rotate", step, "--force")
+        restart_cluster(cluster)
+        names.add(name := f"created-in-step-{index}")
+        cluster.run("volume", "create", name, "--size", "1MiB")
+        assert is_in_etcd_log(cluster, name) == (index == 0)
+        assert list_volume_names(cluster) == names
+
+
+def test_controller_without_the_key_says_so_and_changes_nothing(start_cluster):
+    cluster = start_small_cluster(start_cluster)
+    cluster.run("volume", "create", "scans", "--size", "1MiB")
+    name, *others = cluster.list_process_names("controller")
+    cluster.kill_processes(name, *others)
+    path = cluster.directory / "certificates" / name / "etcd" / "map-keys"
+    former_keys = path.read_text()
+    path.write_text(f"encrypt {'0' * 64}\n")
+    cluster.start_process(name)
+    wait_until(lambda: "map-keys" in "".join(cluster.read_logs().values()), "the logged error")
+    assert "the file map-keys" in cluster.run("status", expected_status=1).stderr
+    cluster.kill_processes(name)
+    path.write_text(path.read_text() + former_keys)
+    cluster.start_process(name)
+    assert list_volume_names(cluster) == {"scans"}

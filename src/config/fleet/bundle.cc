@@ -4,6 +4,7 @@
 
 #include "config/credentials.h"
 #include "config/installed_revocations.h"
+#include "config/map_key_file.h"
 #include "config/roles/role_config.h"
 
 namespace evac {
@@ -16,12 +17,16 @@ constexpr int kMaximumDepth = 8;
 
 }  // namespace
 
-std::vector<std::string> list_credential_paths(std::string_view role) {
-  std::vector<std::string> paths;
+std::vector<CredentialPath> list_credential_paths(std::string_view role) {
+  std::vector<CredentialPath> paths = {{std::string(kInstalledRevocationsName), true}};
+  if (role == kControllerRole) {
+    paths.push_back({std::filesystem::path(kEtcdCredentialsName) / kMapKeyFileName, true});
+  }
   for (const std::string_view directory : {std::string_view(), kEtcdCredentialsName}) {
     if (!directory.empty() && role != kControllerRole) continue;
     const TlsFiles files = get_credential_files(directory);
-    paths.insert(paths.end(), {files.authority_certificate, files.certificate, files.private_key});
+    paths.insert(paths.end(),
+                 {{files.authority_certificate}, {files.certificate}, {files.private_key}});
   }
   return paths;
 }
@@ -47,10 +52,8 @@ Result<Bundle> parse_bundle(std::string_view text) try {
     if (!document.at("roles").contains(name)) continue;
     const json& role = document.at("roles").at(name);
     bundle.roles[name].configuration = role.at("configuration");
-    for (const std::string& path : list_credential_paths(name)) {
-      bundle.roles[name].credentials[path] = role.at("credentials").at(path);
-    }
-    if (const std::string path(kInstalledRevocationsName); role.at("credentials").contains(path)) {
+    for (const auto& [path, is_optional] : list_credential_paths(name)) {
+      if (is_optional && !role.at("credentials").contains(path)) continue;
       bundle.roles[name].credentials[path] = role.at("credentials").at(path);
     }
   }

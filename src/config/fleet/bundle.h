@@ -28,7 +28,12 @@ std::string format_bundle(const Bundle& bundle);
 /// Accepts only the known roles, and the files of a credential directory.
 Result<Bundle> parse_bundle(std::string_view text);
 
+struct CredentialPath {
+  std::string path;
+  bool is_optional = false;
+};
+
 /// Returns the paths in the credential directory of `role`.
-std::vector<std::string> list_credential_paths(std::string_view role);
+std::vector<CredentialPath> list_credential_paths(std::string_view role);
 
 }  // namespace evac

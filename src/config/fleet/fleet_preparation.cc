@@ -199,9 +199,10 @@ Result<size_t> prepare_fleet(const fs::path& certificate_directory, std::vector<
       if (role != kStorageRole) request.hosts = {machine.host};
       issued_count += EVAC_TRY(ensure_credentials(certificate_directory, request)) ? 1 : 0;
       BundledRole& bundled = bundle.roles[role] = {formatter.format_configuration(machine, role)};
-      for (const std::string& path : list_credential_paths(role)) {
-        bundled.credentials[path] = EVAC_TRY(read_text_file(
-            certificate_directory / request.identity.name / path, kMaximumBundleSize));
+      for (const auto& [path, is_optional] : list_credential_paths(role)) {
+        const fs::path source = certificate_directory / request.identity.name / path;
+        if (std::error_code error; is_optional && !fs::exists(source, error) && !error) continue;
+        bundled.credentials[path] = EVAC_TRY(read_text_file(source, kMaximumBundleSize));
       }
     }
     const fs::path path = bundle_directory / (machine.name + ".json");

@@ -17,6 +17,7 @@
 #include "disk/engine/log/write_log.h"
 #include "etcd/client/etcd_store.h"
 #include "etcd/client/threaded_map_store.h"
+#include "keys/encrypted_map_store.h"
 #include "net/rpc/rpc_server_group.h"
 #include "protocol/access.h"
 #include "protocol/cluster_network.h"
@@ -127,6 +128,9 @@ Error run_role(const TransportSecurity& security, const std::string& /*name*/,
   const auto etcd_credentials =
       load_credentials(config.etcd_certificates, config.options.certificates);
   if (!etcd_credentials) return etcd_credentials.error();
+  const Result<MapKeys> map_keys =
+      *etcd_credentials ? read_map_keys(config.etcd_certificates) : MapKeys();
+  if (!map_keys) return map_keys.error();
   TcpNetwork tcp;
   std::optional<TlsNetwork> tls;
   if (*etcd_credentials) tls.emplace(tcp, **etcd_credentials, std::vector<std::string>{kEtcdRole});
@@ -137,7 +141,9 @@ Error run_role(const TransportSecurity& security, const std::string& /*name*/,
     if (!started) return started.error();
   }
   const std::unique_ptr<MapStore> store = create_threaded_map_store([&] {
-    return create_etcd_store(tls ? static_cast<Network&>(*tls) : tcp, config.etcd_addresses);
+    return create_encrypted_map_store(
+        create_etcd_store(tls ? static_cast<Network&>(*tls) : tcp, config.etcd_addresses),
+        *map_keys);
   });
   const ConnectionThreadOptions threads{
       security, std::clamp<size_t>(get_available_core_count() / 2, 1, kMaximumConnectionThreads)};
