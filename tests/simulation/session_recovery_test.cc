@@ -76,7 +76,10 @@ TEST_F(SessionRecoveryTest, SweepThatARebuildInterruptsSettlesNoExtent) {
     for (Machine* server : list_members({id, 1})) std::erase(awaited, server);
     awaited.at(0)->stop_process(StopKind::kill);
     // The open ends the former writer, and the sweep completes the second extent.
-    EVAC_CO_TRY(co_await create_client()->open_volume("scans"));
+    {
+      const std::unique_ptr<VolumeClient> client = create_client();
+      EVAC_CO_TRY(co_await client->open_volume("scans"));
+    }
     co_await sleep_for(2 * kStartTime);
     EXPECT_FALSE(load_map().find_volume(id)->is_settled());
 
