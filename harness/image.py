@@ -121,7 +121,10 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
         raise RuntimeError(f"disks were unavailable during placement: {extent_counts=}")
     flagged_ids = set(select_flagged_disks(cluster, shape))
     volumes = list_extents(cluster, shape)
-    passes = [("flagged", 1, shape.is_full), ("rewritten", REWRITE_STRIDE, shape.is_full)]
+    passes = [
+        ("flagged", STRIPE_UNIT // BLOCK_SIZE, shape.is_full),
+        ("rewritten", REWRITE_STRIDE, shape.is_full),
+    ]
     if not shape.is_full:
         passes.append(("working-set", WORKING_SET_STRIDE, True))
     for name, block_stride, is_for_all in passes:
@@ -136,6 +139,8 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
         cluster.run_json(
             "bench", mode="prefill", scatter=True, quiet=True, volume_count=volume_count,
             ranges=write_ranges(cluster.directory / f"{name}.json", ranges), queue_depth=32,
+            # Large writes bypass the write log, which paces destaging like a real hard disk.
+            request_size=STRIPE_UNIT if name == "flagged" else BLOCK_SIZE,
         )
 
 

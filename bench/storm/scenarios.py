@@ -8,8 +8,8 @@ from pathlib import Path
 
 import disturbances
 from harness.bench_cluster import BenchCluster
-from harness.cluster import JsonObject
-from harness.image import Shape, restore_image, select_flagged_disks
+from harness.cluster import BLOCK_SIZE, JsonObject
+from harness.image import STRIPE_UNIT, Shape, restore_image, select_flagged_disks
 from harness.request_trace import RequestTrace
 from drain import Drain
 from host import measure_host
@@ -126,6 +126,7 @@ def run_scenario(
             ranges_name = "rewritten.json" if options.is_verification_sampled else "flagged.json"
             load_generator.run_json(
                 "bench", *uris, mode="verify", ranges=cluster.directory / ranges_name, quiet=True,
+                request_size=BLOCK_SIZE if options.is_verification_sampled else STRIPE_UNIT,
                 **load_flags,
             )
     trace = RequestTrace(trace_path)

@@ -215,6 +215,7 @@ struct SynchronizeRequest {
     uint32_t copied_block_count = 0;
     /// Set if the complete replica has lost blocks: the members that did not answer it.
     std::optional<std::vector<DiskId>> possible_holders;
+    uint32_t read_back_block_count = 0;
   };
 
   ReplicaHeader header;

@@ -23,6 +23,7 @@ struct SynchronizationJob {
   uint32_t source_change_count = 0;
   bool keeps_reserve = false;
   uint32_t copied_block_count = 0;
+  uint32_t read_back_block_count = 0;
   /// The runs whose copies were corrupt when they were read back.
   uint32_t failed_read_back_count = 0;
   /// As in SynchronizeRequest::Response.

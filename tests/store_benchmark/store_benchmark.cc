@@ -85,13 +85,15 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
          .saturating_slots = has_word("saturated") ? 1U
                              : has_word("scanned") ? 16U
                                                    : 0U,
-         .has_single_copy = has_word("one-copy")});
+         .has_single_copy = has_word("one-copy"),
+         .has_flash = has_word("flash"),
+         .has_read_back = has_word("read-back")});
   } else if (words.size() == 2 && words[0] == "file") {
     evac::measure_file(words[1]);
   } else {
     fmt::print(stderr,
                "usage: store_benchmark storm hdd|nearline LOAD_FACTOR LATENCY_RATIO [critical] "
-               "[one-volume] [saturated|scanned] [one-copy] | file NEW_PATH\n");
+               "[one-volume] [saturated|scanned] [one-copy] [flash] [read-back] | file NEW_PATH\n");
     return 2;
   }
 }

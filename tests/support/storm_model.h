@@ -6,6 +6,7 @@
 #include "disk/device/simulated_device.h"
 #include "disk/engine/io_scheduler.h"
 #include "disk/engine/layout.h"
+#include "disk/engine/log/frame_format.h"
 #include "runtime/semaphore.h"
 #include "support/virtual_runtime.h"
 
@@ -17,12 +18,16 @@ struct StormModelOptions {
   double load_factor = 1;
   double latency_ratio = 1.25;
   IoPriority priority = IoPriority::evacuation;
-  Duration duration = 300s;
+  Duration duration = 100s;
   uint32_t volume_count = 40;
   /// If not 0, a further volume keeps eight reads of this size queued on every disk.
   uint32_t saturating_slots = 0;
   /// Only one pair of disks copies.
   bool has_single_copy = false;
+  /// Otherwise the write log is on two hard disks of each server.
+  bool has_flash = false;
+  /// Each copied byte is then transferred three times instead of twice.
+  bool has_read_back = false;
 };
 
 struct StormFigures {
@@ -34,7 +39,8 @@ struct StormFigures {
 };
 
 /// The production IoScheduler on the disks of a storm, in virtual time and without data. It models
-/// what surrounds the scheduler: tied reads, three-way writes, commits and the batches of copies.
+/// what surrounds the scheduler: tied reads, three-way writes to the write log, destaging, and
+/// the batches of copies. Spilled blocks do not return.
 class StormModel {
  public:
   explicit StormModel(const StormModelOptions& options) : options_(options) {
@@ -47,7 +53,8 @@ class StormModel {
   StormFigures measure_phase(bool has_copies) {
     tasks_.spawn(run_clients());
     for (size_t index = 0; index < kDiskCount; ++index) {
-      tasks_.spawn(run_commits(disks_[index]));
+      tasks_.spawn(run_ring(disks_[index]));
+      tasks_.spawn(run_destaging(disks_[index]));
       tasks_.spawn(run_flushes(disks_[index]));
       for (int count = 0; options_.saturating_slots > 0 && count < 8; ++count) {
         tasks_.spawn(saturate_disk(disks_[index]));
@@ -73,8 +80,11 @@ class StormModel {
   }
 
  private:
-  static constexpr size_t kDiskCount = 30;
-  static constexpr uint32_t kBatchBlocks = 256;
+  static constexpr size_t kDiskCount = 40;
+  static constexpr size_t kServerDiskCount = 20;
+  static constexpr uint32_t kBatchBlocks = 240;
+  static constexpr uint32_t kReadBackPassBlocks = 1024;
+  static constexpr Duration kFlashWriteTime = 500us;
   static constexpr Duration kTieDelay = 1ms;
   /// Gives the 8% of duplicate reads that real processes have in a storm.
   static constexpr Duration kCancellationDelay = 500us;
@@ -105,11 +115,12 @@ class StormModel {
 
     SimulatedDevice device;
     store::IoScheduler scheduler{device};
-    bool has_unflushed_batch = false;
-    /// Of the journal.
-    uint64_t requested_position = 0;
-    uint64_t durable_position = 0;
-    Signal position_changed;
+    bool needs_flush = false;
+    uint32_t dirty_block_count = 0;
+    /// Of the frames in this disk's ring.
+    uint64_t appended_count = 0;
+    uint64_t marked_count = 0;
+    Signal ring_changed;
   };
 
   static uint64_t draw_offset() { return get_random().draw_below(1U << 30U) * store::kSlotSize; }
@@ -126,7 +137,7 @@ class StormModel {
       }
       const auto volume = static_cast<VolumeId>(2 + arrivals.draw_below(options_.volume_count));
       tasks_.spawn(arrivals.draw_bool(250.0 / 330) ? read_tied(replicas, volume)
-                                                   : write_replicas(replicas, volume));
+                                                   : write_replicas(replicas));
     }
   }
 
@@ -163,81 +174,116 @@ class StormModel {
     for (TaskScope& read : reads) co_await read.join();
   }
 
-  Task<void> write_replicas(std::vector<Disk*> replicas, VolumeId volume) {
+  /// Two disks of a server alternate each second, and one of them is replaced every 15 s.
+  Disk& select_log_host(const Disk& disk) {
+    const auto disk_index = static_cast<size_t>(
+        std::ranges::find(disks_, &disk, [](const Disk& other) { return &other; }) -
+        disks_.begin());
+    const auto second = static_cast<size_t>((get_now() - start_time_) / 1s);
+    return disks_[disk_index - disk_index % kServerDiskCount +
+                  (2 * ((second + second % 2 * 15) / 30) + second % 2 + 3) % kServerDiskCount];
+  }
+
+  Task<void> write_replicas(std::vector<Disk*> replicas) {
     const TimePoint start_time = get_now();
     EVAC_CHECK(co_await run_concurrently(3, 3, [&](size_t index) -> Task<Result<void>> {
-      Disk& disk = *replicas[index];
-      store::IoStream stream(disk.scheduler, IoPriority::client, store::IoKind::write, volume);
-      co_await stream.acquire();
-      EVAC_CO_TRY(co_await stream.write(draw_offset(), {get_slots(1)}));
-      stream.release();
-      disk.scheduler.add_commit_waiters(1);
-      for (const uint64_t position = request_commit(disk); disk.durable_position < position;) {
-        co_await disk.position_changed.wait();
+      if (options_.has_flash) {
+        co_await sleep_for(kFlashWriteTime);
+      } else {
+        Disk& host = select_log_host(*replicas[index]);
+        const uint64_t count = ++host.appended_count;
+        host.ring_changed.notify_all();
+        while (host.marked_count < count) co_await host.ring_changed.wait();
       }
-      disk.scheduler.add_commit_waiters(-1);
+      ++replicas[index]->dirty_block_count;
       co_return {};
     }));
     write_latencies_.push_back(get_now() - start_time);
   }
 
-  static uint64_t request_commit(Disk& disk) {
-    disk.position_changed.notify_all();
-    return ++disk.requested_position;
-  }
-
-  Task<void> run_commits(Disk& disk) {
-    for (;;) {
-      while (disk.durable_position == disk.requested_position)
-        co_await disk.position_changed.wait();
-      uint64_t position = 0;
-      store::IoStream stream(disk.scheduler, store::JournalCommitTag{});
-      for (int copy = 0; copy < 2; ++copy) {
-        co_await stream.acquire();
-        if (copy == 0) position = disk.requested_position;
-        EVAC_CHECK(co_await stream.write(draw_offset(), {buffer_.slice(0, 2 * kPageSize)}));
+  Task<void> run_ring(Disk& host) {
+    store::IoStream stream(host.scheduler, IoPriority::client, store::IoKind::log);
+    const auto has_work = [&] { return host.marked_count < host.appended_count; };
+    for (uint64_t offset = draw_offset(), written_count = 0;;) {
+      if (!co_await host.ring_changed.wait_until(get_now() + 8ms, has_work)) {
+        stream.release();
+        co_await host.ring_changed.wait_until(TimePoint::max(), has_work);
       }
-      disk.durable_position = position;
-      disk.position_changed.notify_all();
+      co_await stream.acquire();
+      const uint64_t frame_count =
+          std::min<uint64_t>(host.appended_count - written_count, store::kMaximumRequestFrames);
+      const Buffer frames = get_slots(std::max<uint32_t>(frame_count, 1));
+      EVAC_CHECK(co_await stream.write(std::exchange(offset, offset + frames.size()), {frames}));
+      host.marked_count = std::exchange(written_count, written_count + frame_count);
+      host.ring_changed.notify_all();
     }
   }
 
-  static Task<void> run_flushes(Disk& disk) {
-    for (co_await sleep_for(from_seconds(get_random().draw_fraction()));;
-         co_await sleep_for(300ms)) {
-      if (!std::exchange(disk.has_unflushed_batch, false)) continue;
+  Task<void> run_destaging(Disk& disk) {
+    for (TimePoint time = get_now() + from_seconds(2 * get_random().draw_fraction());;) {
+      co_await sleep_until(time);
+      time = get_now() + 2s;
+      const uint32_t block_count = std::exchange(disk.dirty_block_count, 0);
+      const bool is_spilled = disk.scheduler.is_copying() ||
+                              disk.scheduler.get_client_utilization() + block_count / 160.0 > 0.75;
+      co_await transfer_blocks(disk, IoPriority::repair, store::IoKind::destage, block_count,
+                               is_spilled);
+      co_await flush_and_commit(disk);
+    }
+  }
+
+  Task<void> flush_and_commit(Disk& disk) {
+    disk.needs_flush = false;
+    {
       store::IoStream stream(disk.scheduler, IoPriority::repair, store::IoKind::flush);
       co_await stream.acquire();
       co_await stream.flush();
-      request_commit(disk);
+    }
+    store::IoStream stream(disk.scheduler, store::JournalCommitTag{});
+    for (int copy = 0; copy < 2; ++copy) {
+      co_await stream.acquire();
+      EVAC_CHECK(co_await stream.write(draw_offset(), {buffer_.slice(0, 2 * kPageSize)}));
     }
   }
 
-  Task<void> transfer_batch(Disk& disk, store::IoKind kind) {
-    store::IoStream stream(disk.scheduler, options_.priority, kind);
-    uint64_t offset = draw_offset();
-    for (uint32_t remaining_count = kBatchBlocks; remaining_count > 0;) {
+  Task<void> run_flushes(Disk& disk) {
+    for (co_await sleep_for(from_seconds(get_random().draw_fraction()));;
+         co_await sleep_for(300ms)) {
+      if (disk.needs_flush) co_await flush_and_commit(disk);
+    }
+  }
+
+  Task<void> transfer_blocks(Disk& disk, IoPriority priority, store::IoKind kind,
+                             uint32_t block_count, bool is_sequential = true) {
+    store::IoStream stream(disk.scheduler, priority, kind);
+    const bool is_read = kind == store::IoKind::read || kind == store::IoKind::read_back;
+    for (uint64_t offset = draw_offset(); block_count > 0;) {
       co_await stream.acquire();
-      const uint32_t count = std::min(remaining_count, stream.get_chunk_slots());
-      EVAC_CHECK(co_await (kind == store::IoKind::read
-                               ? stream.read(offset, get_slots(count))
-                               : stream.write_volatile(offset, {get_slots(count)})));
-      offset += count * store::kSlotSize;
-      remaining_count -= count;
+      const uint32_t count = is_sequential ? std::min(block_count, stream.get_chunk_slots()) : 1;
+      EVAC_CHECK(co_await (is_read ? stream.read(offset, get_slots(count))
+                                   : stream.write_volatile(offset, {get_slots(count)})));
+      offset = is_sequential ? offset + count * store::kSlotSize : draw_offset();
+      block_count -= count;
     }
   }
 
   Task<void> run_copy(Disk& source, Disk& target) {
-    for (;; copied_block_count_ += kBatchBlocks) {
-      co_await transfer_batch(source, store::IoKind::read);
-      co_await transfer_batch(target, store::IoKind::write);
-      target.has_unflushed_batch = true;
+    for (uint32_t unread_count = 0;; copied_block_count_ += kBatchBlocks) {
+      co_await transfer_blocks(source, options_.priority, store::IoKind::read, kBatchBlocks);
+      co_await transfer_blocks(target, options_.priority, store::IoKind::write, kBatchBlocks);
+      // Planned copies share the flush of the next destaging round.
+      target.needs_flush |= !is_more_urgent(IoPriority::repair, options_.priority);
+      unread_count += options_.has_read_back ? kBatchBlocks : 0;
+      if (unread_count < kReadBackPassBlocks) continue;
+      co_await transfer_blocks(target, options_.priority, store::IoKind::read_back,
+                               std::exchange(unread_count, 0));
     }
   }
 
   StormModelOptions options_;
   VirtualRuntime runtime_;
-  Buffer buffer_ = Buffer::allocate(16 * store::kSlotSize);
+  TimePoint start_time_ = get_now();
+  Buffer buffer_ = Buffer::allocate(store::kMaximumRequestFrames * store::kSlotSize);
   std::deque<Disk> disks_;
   uint64_t copied_block_count_ = 0;
   std::vector<Duration> read_latencies_;

@@ -35,9 +35,11 @@ MoveLedger::Reservation::Reservation(MoveLedger& ledger, DiskId source, DiskId t
   ledger_.reserve_space(target_, size_bytes_);
   ++ledger_.get_account(target_).incoming_count;
   ++ledger_.get_account(source_).outgoing_count;
+  record_progress(0, 0);
 }
 
 MoveLedger::Reservation::~Reservation() {
+  set_work(0, 0);
   --ledger_.get_account(source_).outgoing_count;
   Account& account = ledger_.get_account(target_);
   account.advance_clock();
@@ -58,8 +60,29 @@ void MoveLedger::Reservation::complete_copy() {
 }
 
 void MoveLedger::Reservation::change_source(DiskId source) {
+  const double source_work = source_work_;
+  set_work(0, target_work_);
   --ledger_.get_account(std::exchange(source_, source)).outgoing_count;
   ++ledger_.get_account(source).outgoing_count;
+  set_work(source_work, target_work_);
+}
+
+void MoveLedger::Reservation::record_progress(uint64_t copied_bytes, uint64_t read_back_bytes) {
+  const auto get_remaining_share = [&](uint64_t done_bytes) {
+    // Multiples of a power of two add up without rounding errors.
+    constexpr uint64_t kStepCount = 64;
+    const uint64_t done_count = done_bytes * kStepCount / std::max<uint64_t>(size_bytes_, 1);
+    return static_cast<double>(kStepCount - std::min(done_count, kStepCount)) / kStepCount;
+  };
+  const double uncopied_share = read_back_bytes > 0 ? 0 : get_remaining_share(copied_bytes);
+  set_work(uncopied_share, uncopied_share + get_remaining_share(read_back_bytes));
+}
+
+void MoveLedger::Reservation::set_work(double source_work, double target_work) {
+  ledger_.get_account(source_).remaining_work +=
+      source_work - std::exchange(source_work_, source_work);
+  ledger_.get_account(target_).remaining_work +=
+      target_work - std::exchange(target_work_, target_work);
 }
 
 void MoveLedger::add_disk(DiskId disk) {

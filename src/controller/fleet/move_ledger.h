@@ -25,15 +25,23 @@ class MoveLedger {
     /// Records that the target holds the data.
     void complete_copy();
     void change_source(DiskId source);
+    /// Records the bytes that the target has copied and read back so far.
+    void record_progress(uint64_t copied_bytes, uint64_t read_back_bytes);
+    /// Returns the share of the extent that the source has yet to read.
+    double get_source_work() const { return source_work_; }
     DiskId get_source() const { return source_; }
     DiskId get_target() const { return target_; }
 
    private:
+    void set_work(double source_work, double target_work);
+
     MoveLedger& ledger_;
     DiskId source_;
     DiskId target_;
     uint64_t size_bytes_;
     double start_seconds_;
+    double source_work_ = 0;
+    double target_work_ = 0;
     bool is_complete_ = false;
   };
 
@@ -54,6 +62,9 @@ class MoveLedger {
   uint32_t get_copy_count(DiskId disk) const {
     return get_account(disk).incoming_count + get_account(disk).outgoing_count;
   }
+  /// Returns the transfers that those copies still need from the disk, in extents. A target
+  /// transfers each extent twice, because it reads it back.
+  double get_remaining_work(DiskId disk) const { return get_account(disk).remaining_work; }
   /// Returns the rate at which the targets of recent copies received data; 0 before the first.
   double get_measured_rate() const { return copy_seconds_ > 0 ? copied_bytes_ / copy_seconds_ : 0; }
 
@@ -71,6 +82,7 @@ class MoveLedger {
     uint64_t reserved_bytes = 0;
     uint32_t incoming_count = 0;
     uint32_t outgoing_count = 0;
+    double remaining_work = 0;
     double clock_seconds = 0;
     TimePoint clock_time;
   };

@@ -38,7 +38,8 @@ DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& ent
     const bool is_much_slower = get_service_time(id) >= kSlowSourceFactor * lowest_time;
     // A critical repair has only unsafe sources, and needs the one that is soonest done.
     const bool is_spared = disk.record.is_flagged() && urgency.priority != IoPriority::critical;
-    const uint32_t load = fleet.get_ledger().get_copy_count(id) + (id == present_source ? 0 : 1);
+    // The present source's work includes this copy, and a change interrupts the copy.
+    const double load = fleet.get_ledger().get_remaining_work(id) + (id == present_source ? 0 : 1);
     return std::tuple(!fleet.is_writable(disk), is_much_slower, is_spared, load,
                       id != present_source, mix_bits(hash_value(extent) + std::to_underlying(id)));
   });
@@ -372,7 +373,7 @@ Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
   const auto copy = std::ranges::find(copies_, disk, &MoveLedger::Reservation::get_target);
   while (true) {
     // The last copies of a drain would otherwise share a few sources while the others are idle.
-    if (copy != copies_.end()) {
+    if (copy != copies_.end() && copy->get_source_work() > 0) {
       copy->change_source(
           select_source(controller_.fleet, extent_, observed_.entry, urgency_, copy->get_source()));
       request.preferred_source = copy->get_source();
@@ -385,6 +386,10 @@ Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
                            disk, extent_);
     }
     is_copying_ |= !response.is_complete && response.copied_block_count > 0;
+    if (copy != copies_.end()) {
+      copy->record_progress(uint64_t{response.copied_block_count} * kBlockSize,
+                            uint64_t{response.read_back_block_count} * kBlockSize);
+    }
     if (!response.is_complete) continue;
     copied_block_count_ += response.copied_block_count;
     if (const auto& holders = response.possible_holders) {

@@ -1,5 +1,6 @@
 #include "controller/moves/placement.h"
 
+#include <cmath>
 #include <numeric>
 
 namespace evac {
@@ -14,7 +15,7 @@ constexpr size_t kNewExtentSampleSize = 5;
 
 /// The scheduler keeps about this much data in motion per disk, within the bounds below.
 constexpr uint64_t kMovingBytesPerDisk = 16 * kMiB;
-constexpr uint64_t kMinimumMovesPerDisk = 2;
+constexpr uint64_t kMinimumMovesPerDisk = 4;
 constexpr uint64_t kMaximumMovesPerDisk = 32;
 
 ReplicaSet make_replica_set(const DiskList& disks) {
@@ -206,10 +207,10 @@ std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, Dis
   return is_within_limits ? std::optional(violations) : std::nullopt;
 }
 
-/// The cost is the copies in progress, or for a new extent those of its stripe group, and then a
-/// random number, which scatters the peers of each disk over the fleet. It gives disks shares in
-/// proportion to their capacity, doubled for those that are emptier than the mean. A stronger
-/// preference would make new disks a bottleneck.
+/// The cost is the remaining work of the disk's copies, or for a new extent the copies of its
+/// stripe group, and then a random number, which scatters the peers of each disk over the fleet. It
+/// gives disks shares in proportion to their capacity, doubled for those that are emptier than the
+/// mean. A stronger preference would make new disks a bottleneck.
 DiskId Placement::select_cheapest(std::span<const DiskId> candidates, const Search& search) const {
   const auto get_placed_count = [&](DiskId disk) {
     const auto placed = placed_counts_.find(disk);
@@ -234,7 +235,7 @@ DiskId Placement::select_cheapest(std::span<const DiskId> candidates, const Sear
     const double weight = get_capacity(disk) * (fill_levels[index] < mean_fill_level ? 2 : 1);
     std::pair<uint32_t, uint32_t> load;
     if (search.new_extent == nullptr) {
-      load.first = fleet_.get_ledger().get_copy_count(disk);
+      load.first = static_cast<uint32_t>(std::ceil(fleet_.get_ledger().get_remaining_work(disk)));
     } else if (search.new_extent->spread != nullptr) {
       load = search.new_extent->spread->count_excess(disk);
     }

@@ -2,12 +2,20 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/block.h"
 #include "runtime/task.h"
 
 namespace evac {
+
+/// The start of a read-back, which verifies what was written before it.
+struct ReadBackMark {
+  /// See DriveCache::get_position.
+  uint64_t cache_position = 0;
+  uint64_t journal_end_sequence = 0;
+};
 
 /// The reads and writes of one disk. Any task may be cancelled; a cancelled write may still
 /// complete.
@@ -26,6 +34,17 @@ class BlockIo {
   virtual Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                                IoPriority priority,
                                                std::function<void()> on_start = {}) = 0;
+  /// Stores the logged blocks in their slots, where a read-back can verify them.
+  virtual Task<Result<ReadBackMark>> start_read_back() = 0;
+  /// True if the drive's cache can hold one of the blocks from a write before `mark`.
+  virtual bool has_cached_block(ExtentId extent, std::span<const uint32_t> indices,
+                                ReadBackMark mark) const = 0;
+  /// Reads other slots until the drive's cache holds no write from before `mark`.
+  virtual Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) = 0;
+  /// Like read_blocks, but reads only slots, keeps no data, and returns the intact indices.
+  virtual Task<std::vector<uint32_t>> read_back_blocks(ExtentId extent,
+                                                       std::vector<uint32_t> indices,
+                                                       IoPriority priority) = 0;
   /// For a block that is BlockState::corrupt although the disk has never returned the same wrong
   /// bytes twice, returns the time from its first failed read to its latest one.
   virtual std::optional<Duration> get_read_error_duration(ExtentId extent,
@@ -39,7 +58,7 @@ class BlockIo {
   virtual Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
                                          SpaceClass space_class) = 0;
   /// Like write_block for each block, with few large device requests. Not atomic as a whole.
-  /// On a hard disk, the large batches of copies share a flush that can be a second away. The store
+  /// On a hard disk, the large batches of copies share a flush that can be 3 s away. The store
   /// then releases their data early and calls `on_written`, unless the task was cancelled. If the
   /// drive can have lost such a batch before the flush, the result is ErrorCode::retry.
   virtual Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks,

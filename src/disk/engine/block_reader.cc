@@ -1,6 +1,7 @@
 #include "disk/engine/block_reader.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/batch_allocator.h"
 #include "disk/engine/device_probe.h"
@@ -231,7 +232,7 @@ std::optional<Block> BlockReader::verify_slot(VersionKey key, IndexEntry entry,
 
 Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                                   Layer limit, IoPriority priority,
-                                                  std::function<void()> on_start) {
+                                                  std::function<void()> on_start, IoKind kind) {
   std::vector<std::optional<Block>> results(indices.size());
   std::vector<Target> targets;
   for (size_t position = 0; position < indices.size(); ++position) {
@@ -241,7 +242,7 @@ Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<u
     }
   }
   std::ranges::sort(targets, {}, [](const Target& target) { return target.entry.slot; });
-  if (!targets.empty()) co_await read_targets(targets, priority, std::move(on_start));
+  if (!targets.empty()) co_await read_targets(targets, priority, kind, std::move(on_start));
 
   std::vector<Block> blocks;
   blocks.reserve(indices.size());
@@ -254,6 +255,41 @@ Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<u
     }
   }
   co_return blocks;
+}
+
+bool BlockReader::is_cached(BlockKey key, uint64_t cache_position) const {
+  const DriveCache& cache = scheduler_.get_drive_cache();
+  if (cache.is_evicted(cache_position)) return false;
+  const IndexEntry entry = get_entry({key});
+  return entry.has_slot() &&
+         cache.has_write(layout_.get_slot_offset(entry.slot), kSlotSize, cache_position);
+}
+
+Task<void> BlockReader::evict_drive_cache(uint64_t cache_position, IoPriority priority) {
+  const DriveCache& cache = scheduler_.get_drive_cache();
+  IoStream stream(scheduler_, priority, IoKind::read_back);
+  // A disk whose slots are all suspect ends the loop by this count.
+  for (uint32_t skipped_count = 0; !cache.is_evicted(cache_position) &&
+                                   skipped_count < layout_.slot_count &&
+                                   !metadata_.get_journal().has_failed();) {
+    co_await acquire_stream(stream, priority);
+    if (cache.is_evicted(cache_position)) break;
+    const uint32_t first_slot = eviction_slot_;
+    const uint32_t slot_count = std::min(stream.get_chunk_slots(), layout_.slot_count - first_slot);
+    eviction_slot_ = (first_slot + slot_count) % layout_.slot_count;
+    const uint64_t offset = layout_.get_slot_offset(first_slot);
+    // A cache hit would evict nothing.
+    if (cache.has_write(offset, slot_count * kSlotSize, cache.get_position()) ||
+        std::ranges::any_of(std::views::iota(first_slot, first_slot + slot_count),
+                            std::bind_front(&BlockReader::is_suspect, this))) {
+      skipped_count += slot_count;
+      co_await yield_round();
+    } else if (!co_await stream.read(offset, Buffer::allocate(slot_count * kSlotSize))) {
+      // The read of the block in that slot, if there is one, counts the error.
+      mark_suspect(first_slot, slot_count);
+      ++repeated_error_count_;
+    }
+  }
 }
 
 BlockReader::Chunk BlockReader::plan_chunk(std::span<const Target> targets,
@@ -285,8 +321,8 @@ BlockReader::Chunk BlockReader::plan_chunk(std::span<const Target> targets,
 }
 
 Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority,
-                                     std::function<void()> on_start) {
-  IoStream stream(scheduler_, priority, IoKind::read, targets[0].key.block.extent.volume);
+                                     IoKind kind, std::function<void()> on_start) {
+  IoStream stream(scheduler_, priority, kind, targets[0].key.block.extent.volume);
   // A client's blocks can wait in a connection, where each would pin a whole slab.
   BatchAllocator allocator(priority == IoPriority::client ? 0 : targets.size() * kSlotSize);
   for (bool has_waited = false; !metadata_.get_journal().has_failed();) {
@@ -312,6 +348,7 @@ Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority
         const Buffer slot =
             bytes.slice((target.entry.slot - chunk.first_slot) * kSlotSize, kSlotSize);
         *target.result = verify_slot(target.key, target.entry, slot);
+        if (kind == IoKind::read_back && *target.result) (*target.result)->data = {};
       }
     } else {
       mark_suspect(chunk.first_slot, chunk.slot_count);

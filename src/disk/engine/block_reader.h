@@ -22,9 +22,15 @@ class BlockReader {
   /// Implements BlockIo::read_block.
   Task<Result<Block>> read_block(VersionKey key, IoPriority priority,
                                  std::function<void()> on_start = {});
-  /// Implements BlockIo::read_blocks. The result has the order of `indices`.
+  /// Implements BlockIo::read_blocks. The result has the order of `indices`. With
+  /// IoKind::read_back, it can lack the data.
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices, Layer limit,
-                                       IoPriority priority, std::function<void()> on_start);
+                                       IoPriority priority, std::function<void()> on_start,
+                                       IoKind kind = IoKind::read);
+  /// True if the drive's cache can hold the block's slot from a write before `cache_position`.
+  bool is_cached(BlockKey key, uint64_t cache_position) const;
+  /// Implements BlockIo::evict_drive_cache.
+  Task<void> evict_drive_cache(uint64_t cache_position, IoPriority priority);
   /// Implements BlockIo::get_read_error_duration.
   std::optional<Duration> get_read_error_duration(VersionKey key) const;
   /// The failed requests that only located or repeated a bad sector, which counts as one error.
@@ -72,7 +78,7 @@ class BlockReader {
   /// Plans the next request for `targets`, which are sorted by slot. The first is not suspect.
   Chunk plan_chunk(std::span<const Target> targets, uint32_t chunk_slots) const;
   /// Makes one attempt at each target, of which there is at least one.
-  Task<void> read_targets(std::span<const Target> targets, IoPriority priority,
+  Task<void> read_targets(std::span<const Target> targets, IoPriority priority, IoKind kind,
                           std::function<void()> on_start);
 
   const Layout& layout_;
@@ -89,6 +95,8 @@ class BlockReader {
   std::vector<bool> suspect_slots_;
   IntrusiveList<PendingRead> pending_reads_;
   uint64_t repeated_error_count_ = 0;
+  /// Where the reads that evict the drive's cache continue.
+  uint32_t eviction_slot_ = 0;
   /// A large request has failed fast, and its error stands for the next bad sector that is found.
   bool has_unassigned_error_ = false;
   /// Until then, only clients read.

@@ -95,6 +95,28 @@ class DiskStore final : public BlockStore {
                                  std::move(on_start));
     return log_.read_blocks(extent, std::move(indices), kHeadLimit, priority, std::move(on_start));
   }
+  Task<Result<ReadBackMark>> start_read_back() override {
+    EVAC_CO_TRY(co_await log_.wait_for_all_frames());
+    co_return ReadBackMark{scheduler_.get_drive_cache().get_position(),
+                           metadata_.get_journal().get_written_pages().get_end_sequence()};
+  }
+  bool has_cached_block(ExtentId extent, std::span<const uint32_t> indices,
+                        ReadBackMark mark) const override {
+    return std::ranges::any_of(indices, [&](uint32_t index) {
+      return reader_.is_cached({extent, index}, mark.cache_position);
+    });
+  }
+  Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) override {
+    return reader_.evict_drive_cache(mark.cache_position, priority);
+  }
+  Task<std::vector<uint32_t>> read_back_blocks(ExtentId extent, std::vector<uint32_t> indices,
+                                               IoPriority priority) override {
+    const std::vector<Block> blocks =
+        co_await reader_.read_blocks(extent, std::move(indices), kHeadLimit, priority, {}, IoKind::read_back);
+    std::vector<uint32_t> intact_indices;
+    std::ranges::transform(blocks, std::back_inserter(intact_indices), &Block::index);
+    co_return intact_indices;
+  }
   std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
     if (get_catalog().find_visible_frame({extent, index}) != nullptr) return std::nullopt;
     return reader_.get_read_error_duration({{extent, index}});
@@ -201,10 +223,10 @@ class DiskStore final : public BlockStore {
     co_await journal_read_back_.chunk_read.join();
     co_return co_await store::scrub_journal(layout_, scheduler_, metadata_.get_journal());
   }
-  Task<Result<void>> read_back_journal(IoPriority priority) override {
-    EVAC_CO_TRY(co_await log_.wait_for_all_frames());
+  Task<Result<void>> read_back_journal(IoPriority priority, uint64_t end_sequence) override {
+    if (end_sequence == UINT64_MAX) EVAC_CO_TRY(co_await log_.wait_for_all_frames());
     co_return co_await store::read_back_journal(layout_, scheduler_, metadata_.get_journal(),
-                                                priority, journal_read_back_);
+                                                priority, end_sequence, journal_read_back_);
   }
   CommitPosition get_opening_position() const override {
     CommitPosition position = metadata_.get_journal().get_opening_position();

@@ -374,7 +374,10 @@ void BlockWriter::end_claims(Request& request, std::span<const SlotClaim> claims
 
 Task<Result<void>> BlockWriter::flush_claims(Request& request, bool is_urgent) {
   if (request.unflushed_claims.empty()) co_return {};
-  co_await flusher_.wait_for_flush(is_urgent);
+  const FlushUrgency shared_urgency = is_more_urgent(IoPriority::repair, request.priority)
+                                          ? FlushUrgency::planned
+                                          : FlushUrgency::shared;
+  co_await flusher_.wait_for_flush(is_urgent ? FlushUrgency::urgent : shared_urgency);
   const bool is_durable = scheduler_.get_cache_epoch() == request.cache_epoch;
   end_claims(request, std::exchange(request.unflushed_claims, {}), is_durable);
   if (is_durable) co_return {};

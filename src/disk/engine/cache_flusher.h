@@ -4,6 +4,14 @@
 
 namespace evac::store {
 
+enum class FlushUrgency : uint8_t {
+  /// While the disk serves clients, waits for the flush of the next destaging round.
+  planned,
+  /// Waits for the journal's next commit, if one is scheduled.
+  shared,
+  urgent,
+};
+
 /// Shares flushes of the drive's cache among the batches of copies. A flush is timed so that the
 /// commit that follows it replaces one that is already scheduled.
 class CacheFlusher {
@@ -12,8 +20,8 @@ class CacheFlusher {
       : scheduler_(scheduler), journal_(journal) {}
 
   /// Waits for a flush that starts after this call. Its success shows in
-  /// IoScheduler::get_cache_epoch. `is_urgent` does not wait for the journal's next commit.
-  Task<void> wait_for_flush(bool is_urgent);
+  /// IoScheduler::get_cache_epoch.
+  Task<void> wait_for_flush(FlushUrgency urgency);
   /// Makes the awaited flush, if any, urgent.
   void expedite_flush();
 
@@ -23,7 +31,7 @@ class CacheFlusher {
   IoScheduler& scheduler_;
   const JournalWriter& journal_;
   bool is_requested_ = false;
-  bool is_urgent_ = false;
+  FlushUrgency urgency_ = FlushUrgency::planned;
   TimePoint last_flush_time_;
   uint64_t started_count_ = 0;
   uint64_t completed_count_ = 0;

@@ -21,9 +21,16 @@ constexpr uint64_t kSlowRequestCount = 4;
 constexpr uint32_t kSolidStateBackgroundDepth = 4;
 /// A disk counts as serving clients for this long after a client request.
 constexpr Duration kClientActivityTimeout = 200ms;
+/// A disk counts as copying for this long after a request of a copy.
+constexpr Duration kCopyActivityTimeout = 5s;
+/// A read-back that has waited this long no longer yields to the other streams of its priority.
+constexpr Duration kMaximumReadBackWait = 2s;
 /// The time by which background streams fall behind their share before they precede clients. It
 /// exceeds the busy periods of an ordinary load, also if that is the load of a single volume.
 constexpr Duration kRotationalFloorInterval = 200ms + ClientQueue<IoStream>::kMaximumLead;
+/// A volume whose virtual time is this far ahead has used over a quarter of the disk. Exceeds
+/// kTurn.
+constexpr Duration kBusyVolumeLead = 40ms;
 constexpr Duration kSolidStateFloorInterval = 20ms;
 /// A background priority that higher ones have kept waiting for this long is starved. On a
 /// saturated disk, where turns are rare, it must also have been passed over several times.
@@ -34,8 +41,8 @@ constexpr Duration kScrubStarvationInterval = 10s;
 /// Amortizes the seek of a starved stream on a rotational disk.
 constexpr Duration kStarvedTurn = 16ms;
 /// Copies transfer data for at least this share of a hard disk's time. With its seeks, that still
-/// leaves an open-loop load of 88% stable.
-constexpr double kMinimumCopyShare = 0.04;
+/// leaves an open-loop load of 85% stable.
+constexpr double kMinimumCopyShare = 0.05;
 /// Just below what one critical copy gets at half load without delaying writes further.
 constexpr double kMinimumCriticalShare = 0.42;
 /// For this long, copies that have had more than their share do not claim it.
@@ -59,6 +66,8 @@ constexpr int64_t kMaximumYieldingAge = 24;
 /// The host of a ring serves only the clients that have waited this long. Other replicas take most
 /// of its reads.
 constexpr Duration kLogClientWait = 40ms;
+/// Exceeds the time of a logged write, so that at most one client interrupts it.
+constexpr Duration kMinimumLogGrantTime = 60ms;
 /// Bounds the cost of a decision in a volume's deep queue, whose later streams have later
 /// deadlines.
 constexpr size_t kExaminedStreamCount = 8;
@@ -72,6 +81,13 @@ constexpr Duration kResetTimeout = 5s;
 constexpr int64_t kServiceTimeSampleCount = 8;
 /// An older average says little about the device, so the next sample replaces half of it.
 constexpr Duration kServiceTimeLifetime = 1s;
+
+/// Above this, planned copies keep no client waiting.
+constexpr double kOverloadUtilization = 0.75;
+
+bool is_planned_priority(IoPriority priority) {
+  return is_more_urgent(IoPriority::repair, priority);
+}
 
 Duration get_transfer_time(uint64_t size) {
   return static_cast<int64_t>(size / kSlotSize) * kRotationalSlotTime;
@@ -112,6 +128,7 @@ Task<Result<void>> IoStream::read(uint64_t offset, Buffer destination) {
   Result<void> result =
       co_await run_request(offset, size, scheduler_.device_.read(offset, std::move(destination)));
   if (!result) ++scheduler_.faults_.read_errors;
+  scheduler_.drive_cache_.record_read(size);
   co_return result;
 }
 
@@ -120,6 +137,7 @@ Task<Result<void>> IoStream::write(uint64_t offset, std::vector<Buffer> buffers)
   Result<void> result =
       co_await run_request(offset, size, scheduler_.device_.write(offset, std::move(buffers)));
   if (!result) ++scheduler_.faults_.write_errors;
+  scheduler_.drive_cache_.record_write(offset, size);
   co_return result;
 }
 
@@ -129,6 +147,7 @@ Task<Result<void>> IoStream::write_volatile(uint64_t offset, std::vector<Buffer>
   Result<void> result = co_await run_request(
       offset, size, scheduler_.device_.write_volatile(offset, std::move(buffers)));
   if (!result) ++scheduler_.faults_.write_errors;
+  scheduler_.drive_cache_.record_write(offset, size);
   // The cache accepts data faster than the platters, and clients would wait for its backlog.
   if (scheduler_.is_rotational() &&
       get_now() < std::min(stored_time, scheduler_.client_activity_end_)) {
@@ -143,8 +162,12 @@ Task<void> IoStream::flush() {
   ++scheduler_.cache_epoch_;
 }
 
+bool IoStream::is_copy() const {
+  return is_background() && priority_ != IoPriority::scrub && get_queue_index() != 0;
+}
+
 size_t IoStream::get_queue_index() const {
-  if (kind_ == IoKind::flush) return 0;
+  if (kind_ == IoKind::flush || kind_ == IoKind::destage) return 0;
   return kCriticalQueueIndex +
          (priority_ == IoPriority::critical ? 0 : std::to_underlying(priority_));
 }
@@ -157,6 +180,9 @@ Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
     scheduler_.commit_start_time_ = request.start_time;
   }
   if (kind_ == IoKind::log) scheduler_.log_request_time_ = request.start_time;
+  if (is_copy() && end_offset_ == offset) {
+    scheduler_.copy_activity_end_ = request.start_time + kCopyActivityTimeout;
+  }
   end_offset_ = offset + size;
   Result<void> result = co_await transfer;
   has_failed_request_ = !result;
@@ -227,6 +253,7 @@ void IoScheduler::check_for_reset() {
 
 void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, uint64_t size) {
   const TimePoint now = get_now();
+  if (stream.kind_ == IoKind::destage) return;
   if (stream.is_background()) {
     TimePoint& virtual_time = get_share(stream.priority_).virtual_time;
     const double share =
@@ -250,12 +277,16 @@ void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, u
 
 TimePoint IoScheduler::get_due_time(const Queue& queue) {
   const IoStream& stream = queue.streams.front();
-  const TimePoint virtual_time = stream.kind_ == IoKind::flush
+  const TimePoint virtual_time = stream.get_queue_index() == 0
                                      ? queue.waiting_since
                                      : get_share(stream.priority_).virtual_time;
   // A turn as the host of a ring does not count against the minimum share.
-  return std::max(virtual_time, log_request_time_) +
-         (is_rotational() ? kRotationalFloorInterval : kSolidStateFloorInterval);
+  const TimePoint due_time =
+      std::max(virtual_time, log_request_time_) +
+      (is_rotational() ? kRotationalFloorInterval : kSolidStateFloorInterval);
+  // Planned copies take their share only from busy volumes, and so yield to a general overload.
+  const bool is_planned = stream.is_copy() && is_planned_priority(stream.priority_);
+  return is_rotational() && is_planned ? std::max(due_time, get_now() + kBusyVolumeLead) : due_time;
 }
 
 bool IoScheduler::yields_to_turn(const IoStream& client, TimePoint virtual_time) const {
@@ -267,6 +298,7 @@ bool IoScheduler::yields_to_turn(const IoStream& client, TimePoint virtual_time)
 Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
   if (priority == IoPriority::scrub || kind == IoKind::log) return 0s;
   if (kind == IoKind::journal_commit && commit_waiter_count_ > 0) return 0s;
+  if (is_planned_priority(priority) && budget_.get_utilization() > kOverloadUtilization) return 0s;
   return std::min(budget_.get_wait(kind == IoKind::read, service_time_, latency_ratio_),
                   kMaximumClientWait);
 }
@@ -311,6 +343,8 @@ Duration IoScheduler::get_remaining_pause(IoPriority priority) {
 }
 
 bool IoScheduler::has_client_behind_log() {
+  // A deep queue always has an old request, and would interrupt the ring after each of its own.
+  if (get_now() - log_grant_time_ <= kMinimumLogGrantTime) return false;
   bool is_found = false;
   clients_.visit_candidates(kExaminedStreamCount, [&](IoStream& client, TimePoint /*virtual_time*/,
                                                       TimePoint /*turn_time*/) {
@@ -324,6 +358,8 @@ bool IoScheduler::can_continue(const IoStream& stream) {
   if (stream.kind_ == IoKind::log) return !has_client_behind_log();
   if (!stream.is_background() || !is_rotational()) return false;
   if (clients_.is_empty()) return get_now() < starved_turn_end_time_;
+  // Without copies, destaging has time enough, and each of its requests can take a seek.
+  if (stream.kind_ == IoKind::destage && !is_copying()) return false;
   return get_remaining_time(stream.priority_) >= kRotationalSlotTime;
 }
 
@@ -387,7 +423,10 @@ void IoScheduler::dispatch_streams() {
     dequeue_stream(*stream);
     stream->state_ = IoStream::State::granted;
     ++granted_count_;
-    if (stream->kind_ == IoKind::log) is_log_granted_ = true;
+    if (stream->kind_ == IoKind::log) {
+      is_log_granted_ = true;
+      log_grant_time_ = get_now();
+    }
     if (stream->is_background()) ++granted_background_count_;
     stream->granted_.notify_all();
   }
@@ -479,8 +518,11 @@ IoStream& IoScheduler::select_background_stream(Queue& queue) const {
   IoStream& first = queue.streams.front();
   if (!is_rotational() || first.end_offset_ == head_offset_) return first;
   // The head must move anyway, so a read goes first: another disk is waiting for its data.
-  const auto read = std::ranges::find(queue.streams, IoKind::read, &IoStream::kind_);
-  return read == queue.streams.end() ? first : *read;
+  const TimePoint overdue_time = get_now() - kMaximumReadBackWait;
+  return *std::ranges::min_element(queue.streams, {}, [&](const IoStream& stream) {
+    if (stream.kind_ != IoKind::read_back) return stream.kind_ == IoKind::read ? 1 : 2;
+    return stream.enqueue_time_ < overdue_time ? 0 : 3;
+  });
 }
 
 }  // namespace evac::store

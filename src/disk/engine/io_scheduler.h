@@ -4,6 +4,7 @@
 
 #include "disk/engine/block_store.h"
 #include "disk/engine/client_queue.h"
+#include "disk/engine/drive_cache.h"
 #include "disk/engine/wait_budget.h"
 #include "map/records.h"
 #include "runtime/signal.h"
@@ -12,8 +13,18 @@ namespace evac::store {
 
 class IoScheduler;
 struct JournalCommitTag {};
-/// `log` is for the requests to a ring of the write log, which have IoPriority::client.
-enum class IoKind : uint8_t { read, write, journal_commit, flush, log };
+enum class IoKind : uint8_t {
+  read,
+  write,
+  journal_commit,
+  flush,
+  /// To a ring of the write log, at IoPriority::client.
+  log,
+  /// A write of logged blocks. Like a flush, it precedes all copies.
+  destage,
+  /// A read that yields to the other streams of its priority, because no other disk waits for it.
+  read_back,
+};
 
 /// A sequence of device requests at one priority. It holds one of the device's queue entries from
 /// acquire() until release() or destruction. A stream that is preempted between two requests
@@ -49,6 +60,7 @@ class IoStream : public ListHook {
   enum class State : uint8_t { idle, queued, granted };
 
   bool is_background() const { return priority_ != IoPriority::client; }
+  bool is_copy() const;
   size_t get_queue_index() const;
   Task<Result<void>> run_request(uint64_t offset, uint64_t size, Task<Result<void>> transfer);
 
@@ -79,6 +91,10 @@ class IoScheduler {
   Device& get_device() const { return device_; }
   bool is_rotational() const { return device_.get_properties().is_rotational; }
   bool is_serving_clients() const { return get_now() < client_activity_end_; }
+  /// True if a copy has recently needed several requests for a batch.
+  bool is_copying() const { return get_now() < copy_activity_end_; }
+  double get_client_utilization() const { return budget_.get_utilization(); }
+  const DriveCache& get_drive_cache() const { return drive_cache_; }
   /// The end of the last request.
   uint64_t get_head_offset() const { return head_offset_; }
   /// Changes whenever the drive can have lost its cache. A volatile write is durable if the epoch
@@ -94,7 +110,7 @@ class IoScheduler {
 
  private:
   friend IoStream;
-  /// One for each background IoPriority, and one for flushes.
+  /// One for each background IoPriority, and one for flushes and destaging.
   static constexpr size_t kQueueCount = 7;
 
   struct Queue {
@@ -174,13 +190,16 @@ class IoScheduler {
   IoStream& select_background_stream(Queue& queue) const;
 
   Device& device_;
+  DriveCache drive_cache_{device_.get_properties()};
   TimePoint client_activity_end_;
+  TimePoint copy_activity_end_;
   /// The start of the latest request to a ring of the write log.
   TimePoint log_request_time_;
   IoStream* queued_log_ = nullptr;
   /// The clients that may precede it, now and after each of its requests.
   uint32_t remaining_yield_count_ = 0;
   uint32_t log_yield_count_ = 1;
+  TimePoint log_grant_time_;
   bool is_log_granted_ = false;
   ClientQueue<IoStream> clients_;
   std::array<Queue, kQueueCount> queues_;

@@ -124,10 +124,10 @@ Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& schedule
 
 Task<Result<void>> read_back_journal(const Layout& layout, IoScheduler& scheduler,
                                      JournalWriter& journal, IoPriority priority,
-                                     JournalReadBack& state) {
+                                     uint64_t sequence_limit, JournalReadBack& state) {
   uint64_t& unread_sequence = state.unread_sequence;
   uint64_t oldest_sequence = get_oldest_sequence(journal);
-  uint64_t end_sequence = journal.get_written_pages().get_end_sequence();
+  uint64_t end_sequence = std::min(journal.get_written_pages().get_end_sequence(), sequence_limit);
   const auto has_unread_page = [&] {
     // A checkpoint has replaced the older half, so its pages hold the earlier records.
     if (oldest_sequence != get_oldest_sequence(journal)) {
@@ -147,9 +147,10 @@ Task<Result<void>> read_back_journal(const Layout& layout, IoScheduler& schedule
       co_await state.chunk_read.join();
       continue;
     }
+    WrittenPages pages = journal.find_needed_pages(unread_sequence);
+    pages.page_count = std::min<uint64_t>(pages.page_count, end_sequence - pages.first_sequence);
     EVAC_CO_TRY(co_await run_shielded(state.chunk_read,
-                                      read_back_chunk(layout, std::move(stream), journal,
-                                                      journal.find_needed_pages(unread_sequence),
+                                      read_back_chunk(layout, std::move(stream), journal, pages,
                                                       unread_sequence, unread_sequence)));
   }
   co_return {};

@@ -22,6 +22,6 @@ struct JournalReadBack {
 /// Implements BlockStore::read_back_journal.
 Task<Result<void>> read_back_journal(const Layout& layout, IoScheduler& scheduler,
                                      JournalWriter& journal, IoPriority priority,
-                                     JournalReadBack& state);
+                                     uint64_t sequence_limit, JournalReadBack& state);
 
 }  // namespace evac::store

@@ -13,6 +13,10 @@ constexpr uint64_t kAllQuarters = 4;
 constexpr uint32_t kSlotsPerTrimRecord = 4;
 /// An upper bound of the encoding of a RecordType::cancellation.
 constexpr uint64_t kCancellationSize = 32;
+/// The neighbors on each side that tell a spilled block's former slot.
+constexpr int32_t kExaminedNeighborCount = 8;
+/// The return of spilled blocks leaves this fraction of the slots to writes.
+constexpr uint32_t kReturnReserveDivisor = 64;
 
 }  // namespace
 
@@ -87,7 +91,39 @@ Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
     return allocator_.find_next_free(
         static_cast<uint32_t>(get_random().draw_below(layout_.slot_count)));
   }
+  if (placement == Placement::spill && allocator_.get_free_spill_count() > 0) {
+    return allocator_.find_spill_slot();
+  }
   return allocator_.find_first_free(allocator_.select_zone(key.extent, index_.get_entry(key)));
+}
+
+std::optional<uint32_t> Metadata::find_home_slot(BlockKey key) {
+  if (allocator_.get_free_count() <= layout_.slot_count / kReturnReserveDivisor ||
+      !check_index_space(kAllQuarters)) {
+    return std::nullopt;
+  }
+  const SlotRange spill_area = allocator_.get_spill_area();
+  for (int32_t distance = 1; distance <= kExaminedNeighborCount; ++distance) {
+    for (const int32_t offset : {-distance, distance}) {
+      // Both sums wrap around to values above their limits.
+      const uint32_t index = key.index + offset;
+      if (index >= layout_.extent_blocks) continue;
+      const IndexEntry neighbor = index_.get_entry({key.extent, index});
+      const uint32_t slot = neighbor.slot - offset;
+      if (neighbor.has_slot() && !spill_area.has_slot(neighbor.slot) && slot < layout_.slot_count &&
+          !spill_area.has_slot(slot) && allocator_.is_free(slot) &&
+          allocator_.get_zone(slot) == allocator_.get_zone(neighbor.slot)) {
+        return slot;
+      }
+    }
+  }
+  const uint32_t slot = find_slot(key, Placement::clustered).value();
+  return spill_area.has_slot(slot) ? std::nullopt : std::optional(slot);
+}
+
+bool Metadata::is_settled_at(BlockKey key, IndexEntry entry) const {
+  return index_.get_entry(key) == entry && !index_.is_corrupt(key) &&
+         pending_writes_.find_latest(key) == nullptr;
 }
 
 Result<SlotClaim> Metadata::claim_slot(SlotClaim claim, SpaceClass space_class) {

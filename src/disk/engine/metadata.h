@@ -15,6 +15,8 @@ enum class Placement : uint8_t {
   clustered,
   /// Any slot, after writes to the preferred one have failed.
   random,
+  /// The next free slot of the spill area, whatever the extent. Falls back to `clustered`.
+  spill,
 };
 
 /// Keeps the index, the free slots and the journal consistent. Invariants:
@@ -31,6 +33,7 @@ class Metadata final : private JournalWriter::Source {
   Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state);
 
   const BlockIndex& get_index() const { return index_; }
+  const SlotAllocator& get_allocator() const { return allocator_; }
   void set_corrupt(VersionKey key, bool is_corrupt) { index_.set_version_corrupt(key, is_corrupt); }
   JournalWriter& get_journal() { return journal_; }
   const JournalWriter& get_journal() const { return journal_; }
@@ -48,6 +51,11 @@ class Metadata final : private JournalWriter::Source {
 
   /// Fails with ErrorCode::retry if no slot is free until other writes and commits complete.
   Result<uint32_t> find_slot(BlockKey key, Placement placement);
+  /// Returns a slot outside the spill area for a spilled block, if possible the one between its
+  /// neighbors. Returns nothing if free slots are scarce.
+  std::optional<uint32_t> find_home_slot(BlockKey key);
+  /// True if the block is intact at `entry`, and has no pending write.
+  bool is_settled_at(BlockKey key, IndexEntry entry) const;
   /// Takes the slot of `claim`, and returns it with its charge.
   Result<SlotClaim> claim_slot(SlotClaim claim, SpaceClass space_class);
   /// Ends a claim whose write failed or is not needed.

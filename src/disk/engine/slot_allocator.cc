@@ -12,6 +12,19 @@ constexpr uint32_t kMinimumSlack = 4;
 constexpr uint32_t kSlackDivisor = 16;
 /// Zones that are compared when no empty one is left.
 constexpr uint32_t kSampledZoneCount = 64;
+/// The spill area takes this fraction of the slots.
+constexpr uint32_t kSpillAreaDivisor = 50;
+/// It precedes the last slots, where the disk has or can get its ring of the write log.
+constexpr uint32_t kRingAreaDivisor = 128;
+
+SlotRange compute_spill_area(const Layout& layout) {
+  const uint32_t slot_count = layout.slot_count / kSpillAreaDivisor;
+  const uint32_t end_slot =
+      std::min(layout.slot_count - layout.slot_count / kRingAreaDivisor,
+               layout.log_ring ? layout.log_ring->first_slot : layout.slot_count);
+  // A ring that is not at the end of the disk leaves no room.
+  return end_slot >= slot_count ? SlotRange{end_slot - slot_count, slot_count} : SlotRange{};
+}
 
 uint32_t get_zone_blocks(const Layout& layout) {
   return std::min(layout.extent_blocks, std::bit_floor(layout.slot_count / kMinimumZoneCount));
@@ -34,6 +47,7 @@ SlotAllocator::SlotAllocator(const Layout& layout)
     : zone_size_(compute_zone_size(layout)),
       rewrite_reserve_(get_zone_slack(layout) / 2),
       free_count_(layout.slot_count),
+      spill_area_(compute_spill_area(layout)),
       zones_(layout.slot_count / zone_size_) {
   free_slots_.resize(layout.slot_count, true);
   empty_zones_.resize(zones_.size(), true);
@@ -52,10 +66,12 @@ void SlotAllocator::restore_extent(ExtentId extent, const ExtentIndex& entries,
   // The Boyer-Moore majority vote finds the zone that holds most of the extent.
   uint32_t home = 0;
   int64_t vote_count = 0;
+  bool has_vote = false;
   uint32_t zone = 0;
   uint32_t taken_count = 0;
   const auto count_taken_slots = [&] {
     if (taken_count == 0) return;
+    has_vote = true;
     zones_[zone].free_count -= taken_count;
     free_count_ -= taken_count;
     empty_zones_.reset(zone);
@@ -65,6 +81,11 @@ void SlotAllocator::restore_extent(ExtentId extent, const ExtentIndex& entries,
   };
   entries.visit_entries(0, [&](uint32_t /*index*/, IndexEntry entry) {
     if (!entry.has_slot()) return true;
+    if (spill_area_.has_slot(entry.slot) && is_free(entry.slot)) {
+      // A spilled block has no vote.
+      take_slot(entry.slot);
+      return true;
+    }
     if (entry.slot - zone * zone_size_ >= zone_size_) {
       count_taken_slots();
       zone = get_zone(entry.slot);
@@ -77,7 +98,7 @@ void SlotAllocator::restore_extent(ExtentId extent, const ExtentIndex& entries,
     return true;
   });
   count_taken_slots();
-  if (zones_.size() > 1 && entries.get_data_block_count() > 0) home_zones_[extent] = home;
+  if (zones_.size() > 1 && has_vote) home_zones_[extent] = home;
 }
 
 uint32_t SlotAllocator::select_zone(ExtentId extent, IndexEntry previous) {
@@ -85,7 +106,9 @@ uint32_t SlotAllocator::select_zone(ExtentId extent, IndexEntry previous) {
   const auto home = home_zones_.find(extent);
   const bool has_home = home != home_zones_.end();
   if (has_home && get_free_count(home->second) > rewrite_reserve_) return home->second;
-  if (previous.has_slot()) {
+  const bool is_spilled = spill_area_.has_slot(previous.slot);
+  if (is_spilled && has_home && get_free_count(home->second) > 0) return home->second;
+  if (previous.has_slot() && !is_spilled) {
     const uint32_t zone = get_zone(previous.slot);
     return get_free_count(zone) > 0 ? zone : get_zone(find_next_free(previous.slot));
   }
@@ -129,10 +152,26 @@ uint32_t SlotAllocator::find_next_free(uint32_t slot) const {
   return static_cast<uint32_t>(next < free_slots_.size() ? next : free_slots_.find_first());
 }
 
+uint32_t SlotAllocator::get_home_free_count(ExtentId extent) const {
+  const auto home = home_zones_.find(extent);
+  return home != home_zones_.end() ? get_free_count(home->second) : UINT32_MAX;
+}
+
+uint32_t SlotAllocator::find_spill_slot() {
+  EVAC_CHECK(free_spill_count_ > 0);
+  if (!is_free(spill_slot_)) spill_slot_ = find_next_free(spill_slot_);
+  if (!spill_area_.has_slot(spill_slot_)) {
+    spill_slot_ = spill_area_.first_slot;
+    if (!is_free(spill_slot_)) spill_slot_ = find_next_free(spill_slot_);
+  }
+  return spill_slot_;
+}
+
 void SlotAllocator::take_slot(uint32_t slot) {
   EVAC_CHECK(is_free(slot));
   free_slots_.reset(slot);
   --free_count_;
+  if (spill_area_.has_slot(slot)) --free_spill_count_;
   const uint32_t zone = get_zone(slot);
   --zones_[zone].free_count;
   empty_zones_.reset(zone);
@@ -142,6 +181,7 @@ void SlotAllocator::free_slot(uint32_t slot) {
   EVAC_CHECK(!is_free(slot));
   free_slots_.set(slot);
   ++free_count_;
+  if (spill_area_.has_slot(slot)) ++free_spill_count_;
   const uint32_t zone = get_zone(slot);
   zones_[zone].search_start = std::min(zones_[zone].search_start, slot);
   if (++zones_[zone].free_count == get_zone_capacity(zone)) empty_zones_.set(zone);

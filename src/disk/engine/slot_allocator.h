@@ -11,7 +11,8 @@ namespace evac::store {
 
 /// Tracks the free slots and keeps each extent physically clustered. The slots are divided into
 /// zones of one extent plus some slack, and each extent has a home zone whose holes its rewrites
-/// fill. This is only a policy, which is not stored: zones are shared when no empty one is left.
+/// fill. The last slots also form the spill area, and their zones become homes last. This is only a
+/// policy, which is not stored: zones are shared when no empty one is left.
 class SlotAllocator {
  public:
   explicit SlotAllocator(const Layout& layout);
@@ -37,6 +38,14 @@ class SlotAllocator {
   /// Precondition: get_free_count() is not 0.
   uint32_t find_next_free(uint32_t slot) const;
 
+  /// Returns UINT32_MAX for an extent without a home zone.
+  uint32_t get_home_free_count(ExtentId extent) const;
+  SlotRange get_spill_area() const { return spill_area_; }
+  uint32_t get_free_spill_count() const { return free_spill_count_; }
+  /// Returns the first free slot of the spill area from the previous result on, wrapping around.
+  /// Precondition: get_free_spill_count() is not 0.
+  uint32_t find_spill_slot();
+
   void take_slot(uint32_t slot);
   void free_slot(uint32_t slot);
   void erase_home_zone(ExtentId extent);
@@ -55,6 +64,9 @@ class SlotAllocator {
   /// New blocks leave this many slots of a zone free for rewrites, while other zones have room.
   uint32_t rewrite_reserve_;
   uint32_t free_count_;
+  SlotRange spill_area_;
+  uint32_t free_spill_count_ = spill_area_.slot_count;
+  uint32_t spill_slot_ = spill_area_.first_slot;
   boost::dynamic_bitset<> free_slots_;
   boost::dynamic_bitset<> empty_zones_;
   std::vector<Zone> zones_;

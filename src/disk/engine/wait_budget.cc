@@ -12,9 +12,12 @@ namespace {
 constexpr Duration kUtilizationWindow = 5s;
 /// Above this, the disk is saturated rather than randomly loaded, and the formula does not hold.
 constexpr double kMaximumUtilization = 0.7;
-/// The p99 of reads and of writes without copies, in mean queueing delays, as far as a wait adds to
-/// it. Reads are tied and take the first of three replicas, whereas writes wait for the last.
-constexpr double kReadTailFactor = 5;
+/// The p99 of reads without copies, in service times, as far as a wait adds to it. It grows
+/// only linearly with the utilization, because a tied read takes the first of three replicas.
+constexpr double kIdleReadTailFactor = 1.1;
+constexpr double kReadTailFactorPerUtilization = 6;
+constexpr double kMaximumReadTailFactor = 2.8;
+/// That of direct writes, which wait for the last replica, in mean queueing delays.
 constexpr double kWriteTailFactor = 8;
 
 }  // namespace
@@ -28,11 +31,15 @@ void WaitBudget::record_device_time(Duration device_time) {
 }
 
 Duration WaitBudget::get_wait(bool is_read, Duration service_time, double latency_ratio) const {
+  if (is_read) {
+    const double tail_factor = std::min(
+        kIdleReadTailFactor + kReadTailFactorPerUtilization * utilization_, kMaximumReadTailFactor);
+    return from_seconds((latency_ratio - 1) * tail_factor * to_seconds(service_time));
+  }
   const double utilization = std::min(utilization_, kMaximumUtilization);
   // The mean wait in an M/D/1 queue.
   const double delay_seconds = to_seconds(service_time) * utilization / (2 * (1 - utilization));
-  return from_seconds((latency_ratio - 1) * (is_read ? kReadTailFactor : kWriteTailFactor) *
-                      delay_seconds);
+  return from_seconds((latency_ratio - 1) * kWriteTailFactor * delay_seconds);
 }
 
 }  // namespace evac::store

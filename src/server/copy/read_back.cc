@@ -6,16 +6,8 @@
 namespace evac {
 namespace {
 
-/// Returns the intact ones of `indices`, and holds `lease` as long as their data.
-Task<std::vector<uint32_t>> find_intact_blocks(BlockStore& store, ExtentId extent,
-                                               std::vector<uint32_t> indices, IoPriority priority,
-                                               [[maybe_unused]] BufferBudget::Lease lease) {
-  const std::vector<Block> blocks =
-      co_await store.read_blocks(extent, std::move(indices), priority);
-  std::vector<uint32_t> intact_indices;
-  std::ranges::transform(blocks, std::back_inserter(intact_indices), &Block::index);
-  co_return intact_indices;
-}
+/// A pass keeps no data, so it can be long: 64 MiB take a hard disk 40 times the seek to them.
+constexpr size_t kReadBackPassBlocks = 1024;
 
 }  // namespace
 
@@ -42,30 +34,39 @@ Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& repli
   replica.cancellation_epoch = entry.epoch;
 }
 
-Task<Result<uint32_t>> read_back_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
-                                        const BlockCopier& copier, IoPriority priority) {
+Task<Result<uint32_t>> read_back_blocks(HostedDisk& disk, Replica& replica,
+                                        const BlockCopier& copier, SynchronizationJob& job) {
+  const IoPriority priority = job.priority;
   std::vector<bool>& unread_blocks = replica.unread_blocks;
   if (std::ranges::none_of(unread_blocks, std::identity())) co_return 0;
   BlockStore& store = *disk.store;
-  // This is first, so that `unread_blocks` stays set if it fails or is cancelled.
-  EVAC_CO_TRY(co_await store.read_back_journal(priority));
+  const ReadBackMark mark = EVAC_CO_TRY(co_await store.start_read_back());
   std::vector<uint32_t> indices;
   for (const BlockInfo& block : store.get_table(replica.extent, 0, unread_blocks.size())) {
     if (block.state != BlockState::zero && unread_blocks[block.index])
       indices.push_back(block.index);
   }
   uint32_t corrupt_count = 0;
-  for (std::span<const uint32_t> remaining(indices); !remaining.empty();) {
-    BufferBudget::Lease lease = co_await shard.copy_target.get_buffers(disk.id).acquire_lease(
-        priority, std::min(remaining.size(), BufferBudget::kBatchBlocks));
+  std::span<const uint32_t> remaining(indices);
+  for (bool is_last_pass = false; !is_last_pass;) {
     EVAC_CO_TRY(copier.check_continuation());
-    const std::span batch = remaining.first(BufferBudget::get_block_count(lease));
+    const std::span batch = remaining.first(std::min(remaining.size(), kReadBackPassBlocks));
     remaining = remaining.subspan(batch.size());
+    is_last_pass = remaining.empty();
+    // The order of the slots is about that of their writes, so a large extent needs no eviction.
+    if (is_last_pass || store.has_cached_block(replica.extent, batch, mark)) {
+      co_await store.evict_drive_cache(mark, priority);
+    }
+    // This precedes the last pass, so that `unread_blocks` stays set if it fails or is cancelled.
+    if (is_last_pass) {
+      EVAC_CO_TRY(co_await store.read_back_journal(priority, mark.journal_end_sequence));
+    }
     // A bad sector stalls the disk, which can change the epoch and so cancel this job. The read
     // must still mark the block, or every later job would stall the disk again.
     const std::vector<uint32_t> intact_indices = co_await run_shielded(
-        disk.maintenance, find_intact_blocks(store, replica.extent, {batch.begin(), batch.end()},
-                                             priority, std::move(lease)));
+        disk.maintenance,
+        store.read_back_blocks(replica.extent, {batch.begin(), batch.end()}, priority));
+    job.read_back_block_count += batch.size();
     for (const uint32_t index : intact_indices) unread_blocks[index] = false;
     if (!intact_indices.empty()) disk.last_copy_time = get_now();
     for (const uint32_t index : batch) {

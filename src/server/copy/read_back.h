@@ -9,10 +9,10 @@ namespace evac {
 Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                              const ObservedEntry& observed);
 
-/// Reads the journal and the `unread_blocks` of `replica` from the disk at `priority`, and returns
+/// Reads the journal and the `unread_blocks` of `replica` from the medium for `job`, and returns
 /// how many are corrupt. Fails with ErrorCode::io_error if the disk cannot tell, and like `copier`
 /// if the job must stop. A further call continues where this one ended.
-Task<Result<uint32_t>> read_back_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
-                                        const BlockCopier& copier, IoPriority priority);
+Task<Result<uint32_t>> read_back_blocks(HostedDisk& disk, Replica& replica,
+                                        const BlockCopier& copier, SynchronizationJob& job);
 
 }  // namespace evac

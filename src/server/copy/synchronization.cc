@@ -162,8 +162,8 @@ Task<Result<void>> Synchronization::verify_copies() {
   }
   uint32_t corrupt_count = 0;
   if (needs_read_back(context_)) {
-    corrupt_count = EVAC_CO_TRY(co_await read_back_blocks(
-        context_.shard, context_.disk, context_.replica, copier_, context_.job.priority));
+    corrupt_count = EVAC_CO_TRY(
+        co_await read_back_blocks(context_.disk, context_.replica, copier_, context_.job));
   }
   if (corrupt_count == 0) {
     context_.replica.synchronized_epoch = context_.observed.entry.epoch;

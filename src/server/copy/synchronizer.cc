@@ -68,7 +68,8 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
                             job->result->error().code == ErrorCode::retry && replica->job &&
                             replica->job != job;
   if (!job->result || is_preempted) {
-    co_return SynchronizationProgress{false, job->copied_block_count};
+    co_return SynchronizationProgress{.copied_block_count = job->copied_block_count,
+                                      .read_back_block_count = job->read_back_block_count};
   }
   if (replica->job == job) replica->job.reset();
   EVAC_CO_TRY(*job->result);

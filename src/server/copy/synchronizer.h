@@ -9,6 +9,7 @@ struct SynchronizationProgress {
   uint32_t copied_block_count = 0;
   /// As in SynchronizeRequest::Response.
   std::optional<std::vector<DiskId>> possible_holders;
+  uint32_t read_back_block_count = 0;
 };
 
 /// Starts or joins the synchronization of `replica` at its present epoch, and waits until it ends

@@ -163,7 +163,8 @@ Task<Result<SynchronizeRequest::Response>> SynchronizationService::synchronize(
   EVAC_CO_TRY(target.check_serving());
   EVAC_CO_TRY(progress);
   co_return SynchronizeRequest::Response{target.make_status(), progress->is_complete,
-                                         progress->copied_block_count, progress->possible_holders};
+                                         progress->copied_block_count, progress->possible_holders,
+                                         progress->read_back_block_count};
 }
 
 }  // namespace evac

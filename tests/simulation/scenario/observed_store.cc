@@ -59,8 +59,8 @@ class ObservedStore final : public BlockStore {
   RecordStore& get_records() override { return inner_->get_records(); }
   const RecordStore& get_records() const override { return inner_->get_records(); }
   Task<Result<uint32_t>> scrub_journal() override { return inner_->scrub_journal(); }
-  Task<Result<void>> read_back_journal(IoPriority priority) override {
-    return inner_->read_back_journal(priority);
+  Task<Result<void>> read_back_journal(IoPriority priority, uint64_t end_sequence) override {
+    return inner_->read_back_journal(priority, end_sequence);
   }
   store::CommitPosition get_opening_position() const override {
     return inner_->get_opening_position();
@@ -90,6 +90,18 @@ class ObservedStore final : public BlockStore {
         extent, inner_->read_blocks(extent, std::move(indices), priority, std::move(on_start)));
     for (const Block& block : blocks) observer_.observe_read(extent, block);
     co_return blocks;
+  }
+  Task<Result<ReadBackMark>> start_read_back() override { return inner_->start_read_back(); }
+  bool has_cached_block(ExtentId extent, std::span<const uint32_t> indices,
+                        ReadBackMark mark) const override {
+    return inner_->has_cached_block(extent, indices, mark);
+  }
+  Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) override {
+    return inner_->evict_drive_cache(mark, priority);
+  }
+  Task<std::vector<uint32_t>> read_back_blocks(ExtentId extent, std::vector<uint32_t> indices,
+                                               IoPriority priority) override {
+    return observe_request(extent, inner_->read_back_blocks(extent, std::move(indices), priority));
   }
 
   Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,

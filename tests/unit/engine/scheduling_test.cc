@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "support/expected_failure.h"
+#include "disk/engine/log/write_log.h"
 #include "support/store_fixture.h"
 #include "support/storm_model.h"
 
@@ -12,15 +12,27 @@ namespace {
 constexpr uint32_t kExtentBlocks = 256;
 constexpr uint32_t kExtentCount = 16;
 
-/// All times are virtual, so they are exact.
+/// All times are virtual, so they are exact. Another hard disk has the server's write log.
 class StoreSchedulingTest : public testing::Test, protected StoreFixture {
  protected:
   StoreSchedulingTest() : StoreFixture(kGiB, kExtentBlocks, DiskModel::hdd) {
+    options.write_log = &log_;
+    for (std::unique_ptr<BlockStore>& host : log_hosts_) {
+      auto device = std::make_unique<SimulatedDevice>(
+          std::make_unique<MemoryDevice>(std::make_shared<MemoryDisk>(16 * kGiB)), model);
+      host = runtime.run(format_and_open_store(std::move(device), options)).value();
+    }
     EVAC_CHECK(reopen());
+    store->set_log_host_eligible(false);
     for (uint32_t extent = 0; extent < kExtentCount; ++extent) {
       EVAC_CHECK(write_batch(make_extent(extent), make_data_blocks(0, kExtentBlocks, 1)));
     }
+    // The first writes bind the disk to the rings.
+    for (; store->get_log_statistics().logged_write_count == 0; runtime.run_for(4s)) {
+      rewrite_random_blocks(1);
+    }
   }
+  ~StoreSchedulingTest() override { store.reset(); }
 
   void rewrite_random_blocks(int count) {
     for (; count > 0; --count) {
@@ -39,17 +51,19 @@ class StoreSchedulingTest : public testing::Test, protected StoreFixture {
   }
 
   uint64_t counter_ = 1;
+  WriteLog log_{{.uses_hard_disks = true}};
+  std::array<std::unique_ptr<BlockStore>, 2> log_hosts_;
 };
 
-TEST_F(StoreSchedulingTest, WriteCostsOneDeviceRequestAndOneCommit) {
+TEST_F(StoreSchedulingTest, WriteCostsAboutOneDeviceRequest) {
   write_request_count = 0;
   rewrite_random_blocks(2000);
-  EXPECT_LT(write_request_count, 6100);
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(write_request_count, 2100));
+  EXPECT_LT(write_request_count, 2100);
 }
 
 TEST_F(StoreSchedulingTest, ReadsAgedExtentAlmostSequentially) {
   rewrite_random_blocks(5000);
+  runtime.run_for(2min);  // The spilled blocks return.
   std::vector<uint32_t> indices(kExtentBlocks);
   std::iota(indices.begin(), indices.end(), 0);
   const TimePoint start_time = get_now();
@@ -72,10 +86,8 @@ TEST_F(StoreSchedulingTest, MergesQueuedWritesToHotBlock) {
     runtime.run_for(2ms);
   }
   runtime.run_for(40ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(scope.is_empty() && longest_latency < 40ms));
-  runtime.run_for(60ms);
   EXPECT_TRUE(scope.is_empty());
-  EXPECT_LT(longest_latency, 100ms);
+  EXPECT_LT(longest_latency, 40ms);
 }
 
 TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {
@@ -106,8 +118,7 @@ TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {
   reservation.reset();
   const uint64_t initial_counter = counter_;
   runtime.run_for(1s);
-  EXPECT_GT(counter_ - initial_counter, 35);
-  EXPECT_KNOWN_FAILURE(EXPECT_GT(counter_ - initial_counter, 50));
+  EXPECT_GT(counter_ - initial_counter, 50);
 }
 
 TEST_F(StoreSchedulingTest, PopularBlockIsNotDelayedDuringItsExtentsCopy) {
@@ -154,7 +165,8 @@ TEST_F(StoreSchedulingTest, NoClassStarvesUnderClientSaturation) {
 }
 
 TEST_F(StoreSchedulingTest, ServiceTimeGrowsWhileDeviceHangs) {
-  rewrite_random_blocks(50);
+  for (uint32_t count = 0; count < 50; ++count)
+    ASSERT_TRUE(read(make_extent(count % kExtentCount), count));
   EXPECT_NEAR(to_seconds(store->get_statistics().service_time), 0.0085, 0.001);
   ASSERT_TRUE(store->get_device().inject_faults({.latency = 10s}));
   uint64_t block_count = 0;
@@ -168,58 +180,60 @@ TEST(StormSchedulingTest, CopiesKeepClientP99WithinLatencyRatio) {
   struct Case {
     StormModelOptions options;
     double minimum_bytes_per_second;
-    double target_bytes_per_second;
   };
-  for (auto [options, minimum_bytes_per_second, target_bytes_per_second] :
-       {Case{{}, 7.3e6, 15e6}, Case{{.load_factor = 0.4}, 25e6, 28e6},
-        Case{{.load_factor = 1.3}, 2.8e6, 7e6}, Case{{.model = DiskModel::hdd}, 15e6, 24e6},
-        Case{{.latency_ratio = 1.1}, 1.3e6, 3e6},
-        Case{{.load_factor = 1.3, .volume_count = 1}, 2.6e6, 7e6}}) {
+  for (auto [options, minimum_bytes_per_second] :
+       {Case{{}, 15e6}, Case{{.load_factor = 0.4}, 28e6}, Case{{.load_factor = 1.3}, 7e6},
+        Case{{.model = DiskModel::hdd}, 24e6}, Case{{.latency_ratio = 1.1}, 3e6},
+        Case{{.load_factor = 1.3, .volume_count = 1}, 7e6}}) {
     SCOPED_TRACE(minimum_bytes_per_second);
     options.duration = 60s;
     const StormFigures before = StormModel(options).measure_phase(false);
     const StormFigures during = StormModel(options).measure_phase(true);
     EXPECT_GE(during.copy_bytes_per_second, minimum_bytes_per_second);
-    EXPECT_KNOWN_FAILURE(EXPECT_GE(during.copy_bytes_per_second, target_bytes_per_second));
     EXPECT_LE(during.read_p99_ms, options.latency_ratio * before.read_p99_ms);
     EXPECT_LE(during.write_p99_ms, options.latency_ratio * before.write_p99_ms);
   }
+}
+
+TEST(StormSchedulingTest, PlannedCopiesYieldToOverload) {
+  const StormModelOptions options{.load_factor = 3, .duration = 30s};
+  const StormFigures before = StormModel(options).measure_phase(false);
+  const StormFigures during = StormModel(options).measure_phase(true);
+  EXPECT_LT(during.copy_bytes_per_second, 0.5e6);
+  EXPECT_LE(during.read_p99_ms, options.latency_ratio * before.read_p99_ms);
+  EXPECT_LE(during.write_p99_ms, options.latency_ratio * before.write_p99_ms);
 }
 
 TEST(StormSchedulingTest, MinimumCopyShareKeepsClientP99WithinLatencyRatio) {
   const StormModelOptions options{.load_factor = 1.7, .duration = 60s};
   const StormFigures before = StormModel(options).measure_phase(false);
   const StormFigures during = StormModel(options).measure_phase(true);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(during.read_p99_ms, options.latency_ratio * before.read_p99_ms));
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(during.write_p99_ms, options.latency_ratio * before.write_p99_ms));
+  EXPECT_LE(during.read_p99_ms, options.latency_ratio * before.read_p99_ms);
+  EXPECT_LE(during.write_p99_ms, options.latency_ratio * before.write_p99_ms);
 }
 
 /// The other tests have limits relative to these latencies.
 TEST(StormSchedulingTest, ClientP99WithoutCopiesIsBounded) {
   const StormFigures figures = StormModel({.duration = 60s}).measure_phase(false);
   EXPECT_LE(figures.read_p99_ms, 31);
-  EXPECT_LE(figures.write_p99_ms, 200);
+  EXPECT_LE(figures.write_p99_ms, 42);
 }
 
 TEST(StormSchedulingTest, CriticalCopyPreemptsClientsForBoundedTime) {
   const StormFigures figures =
       StormModel({.priority = IoPriority::critical, .duration = 30s}).measure_phase(true);
-  EXPECT_GE(figures.copy_bytes_per_second, 21e6);
-  EXPECT_KNOWN_FAILURE(EXPECT_GE(figures.copy_bytes_per_second, 25e6));
-  EXPECT_LT(figures.maximum_ms, 850);
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(figures.maximum_ms, 500));
+  EXPECT_GE(figures.copy_bytes_per_second, 25e6);
+  EXPECT_LT(figures.maximum_ms, 500);
 }
 
-TEST(StormSchedulingTest, SingleCriticalCopyKeepsReadP99WithinLatencyRatio) {
+TEST(StormSchedulingTest, SingleCriticalCopyKeepsClientP99WithinLatencyRatio) {
   const StormModelOptions options{
       .priority = IoPriority::critical, .duration = 30s, .has_single_copy = true};
   const StormFigures before = StormModel(options).measure_phase(false);
   const StormFigures during = StormModel(options).measure_phase(true);
-  EXPECT_GE(during.copy_bytes_per_second, 50e6);
-  EXPECT_KNOWN_FAILURE(EXPECT_GE(during.copy_bytes_per_second, 58e6));
+  EXPECT_GE(during.copy_bytes_per_second, 58e6);
   EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
-  EXPECT_LE(during.write_p99_ms, 1.75 * before.write_p99_ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms));
+  EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms);
 }
 
 TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCopyShare) {
@@ -229,14 +243,9 @@ TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCop
     const StormModelOptions options{.duration = 30s, .saturating_slots = slot_count};
     const StormFigures before = StormModel(options).measure_phase(false);
     EXPECT_LE(before.read_p99_ms, 2 * alone.read_p99_ms);
-    EXPECT_LE(before.write_p99_ms, 1.5 * alone.write_p99_ms);
+    EXPECT_LE(before.write_p99_ms, 2 * alone.write_p99_ms);
     const StormFigures during = StormModel(options).measure_phase(true);
-    EXPECT_GE(during.copy_bytes_per_second, 1.4e6);
-    if (slot_count == 1) {
-      EXPECT_KNOWN_FAILURE(EXPECT_GE(during.copy_bytes_per_second, 1.5e6));
-    } else {
-      EXPECT_GE(during.copy_bytes_per_second, 1.5e6);
-    }
+    EXPECT_GE(during.copy_bytes_per_second, 1.5e6);
     EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
     EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms);
   }

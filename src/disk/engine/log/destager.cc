@@ -9,6 +9,10 @@ namespace {
 /// Consecutive write errors after which other slots are tried.
 constexpr uint32_t kDestagingRelocationErrorCount = 3;
 constexpr Duration kDestagingSlotWaitInterval = 5ms;
+/// An early commit must free this many slots of a zone to be worth its seeks.
+constexpr size_t kMinimumFreedSlotCount = 4;
+/// A home zone counts as full with this many free slots, which concurrent direct writes can need.
+constexpr uint32_t kDirectWriteSlotCount = 8;
 constexpr Duration kUrgencyPollInterval = 10ms;
 
 }  // namespace
@@ -66,10 +70,12 @@ Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Place
   std::optional<IoStream> stream;
   bool has_client_priority = false;
   for (uint32_t error_count = 0; result && !frames.empty();) {
+    if (placement == Placement::clustered && has_filled_home_zone(written, frames.front()->extent))
+      break;
     if (!stream || (!has_client_priority && is_urgent_())) {
       has_client_priority = is_urgent_();
       stream.emplace(scheduler_, has_client_priority ? IoPriority::client : IoPriority::repair,
-                     IoKind::write);
+                     has_client_priority ? IoKind::write : IoKind::destage);
     }
     co_await stream->acquire();
     const std::span<Frame* const> unclaimed = frames;
@@ -109,9 +115,16 @@ Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Place
   co_return !result && result.error().code == ErrorCode::retry ? Result<void>() : result;
 }
 
+bool Destager::has_filled_home_zone(std::span<const ClaimedFrame> written, ExtentId extent) const {
+  // The frames are sorted by key.
+  return metadata_.get_allocator().get_home_free_count(extent) <= kDirectWriteSlotCount &&
+         written.size() >= kMinimumFreedSlotCount &&
+         written[written.size() - kMinimumFreedSlotCount].frame->extent == extent;
+}
+
 Task<void> Destager::flush_cache() {
   const auto share_flush = [&]() -> Task<bool> {
-    co_await flusher_.wait_for_flush(true);
+    co_await flusher_.wait_for_flush(FlushUrgency::urgent);
     co_return true;
   };
   const auto wait_until_urgent = [&]() -> Task<bool> {
@@ -137,6 +150,9 @@ Result<void> Destager::claim_run(std::span<Frame* const>& frames, Placement plac
     Frame& frame = *frames.front();
     if (!needs_record(frame)) continue;
     const BlockKey key = frame.get_key();
+    if (!run.empty() && placement == Placement::clustered &&
+        metadata_.get_allocator().get_home_free_count(key.extent) <= kDirectWriteSlotCount)
+      break;
     const Result<uint32_t> slot = metadata_.find_slot(key, placement);
     if (!run.empty() && slot != run.back().claim.entry.slot + 1) break;
     run.push_back({&frame, metadata_.claim_logged_slot(frame.make_claim(EVAC_TRY(slot)))});

@@ -9,18 +9,19 @@ namespace evac::store {
 class Destager {
  public:
   /// `is_urgent` tells whether the next request should have the priority of a client.
-  Destager(const Layout& layout, IoScheduler& scheduler, Metadata& metadata, BlockReader& reader,
-           CacheFlusher& flusher, std::function<bool()> is_urgent)
+  Destager(const Layout& layout, IoScheduler& scheduler, Metadata& metadata, CacheFlusher& flusher,
+           std::function<bool()> is_urgent)
       : layout_(layout),
         scheduler_(scheduler),
         metadata_(metadata),
         flusher_(flusher),
-        spill_policy_(layout, scheduler, metadata, reader, flusher),
+        spill_policy_(layout, scheduler, metadata, flusher),
         is_urgent_(std::move(is_urgent)) {}
 
   /// Resolves the frames that are FrameState::logged now. The caller commits the journal, and
   /// releases no frame meanwhile. After an error, the unresolved ones need another call.
   Task<Result<void>> destage_frames(std::deque<Frame>& frames);
+  Task<void> run_returns() { return spill_policy_.run_returns(); }
 
  private:
   struct ClaimedFrame {
@@ -32,6 +33,8 @@ class Destager {
   /// Stores as many of the first `frames` as there are free slots for, and removes them.
   Task<Result<void>> store_frames(std::span<Frame* const>& frames, Placement placement);
   Task<void> flush_cache();
+  /// True if a commit of `written` would make room in the full home zone of `extent`.
+  bool has_filled_home_zone(std::span<const ClaimedFrame> written, ExtentId extent) const;
   /// Claims adjacent slots for the first `frames`, removes those, and appends their pages.
   Result<void> claim_run(std::span<Frame* const>& frames, Placement placement, size_t slot_limit,
                          std::vector<ClaimedFrame>& run, std::vector<Buffer>& pages);

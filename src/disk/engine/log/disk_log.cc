@@ -62,6 +62,7 @@ Task<Result<void>> DiskLog::replay_frames() {
   if (is_enabled_) {
     tasks_.spawn(run_bindings());
     tasks_.spawn(run_destaging());
+    tasks_.spawn(destager_.run_returns());
   }
   co_return {};
 }
