@@ -161,8 +161,12 @@ class Shard {
   }
 
   /// The size of an extent is asked at an epoch that a real shard already knows, so nothing waits.
-  Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& /*request*/) {
-    co_return GetTableRequest::Response{.summary = {.data_block_count = cluster_.extent_blocks}};
+  Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request) {
+    const uint32_t block_count =
+        cluster_.extent_blocks -
+        static_cast<uint32_t>(std::min<uint64_t>(
+            backend_.get_missing_bytes(request.header) / kBlockSize, cluster_.extent_blocks));
+    co_return GetTableRequest::Response{.summary = {.data_block_count = block_count}};
   }
 
   Task<Result<SynchronizeRequest::Response>> synchronize(const SynchronizeRequest& request) {

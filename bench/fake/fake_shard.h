@@ -20,6 +20,8 @@ class DiskBackend {
   virtual void complete_report(DiskReport& report) const = 0;
   /// Starts or continues the copy to a new member. Returns false if it is incomplete at `deadline`.
   virtual Task<Result<bool>> copy_extent(const SynchronizeRequest& request, TimePoint deadline) = 0;
+  /// Returns the bytes of the extent that a new member has not copied yet.
+  virtual uint64_t get_missing_bytes(const ReplicaHeader& /*header*/) const { return 0; }
 };
 
 struct ShardOptions {

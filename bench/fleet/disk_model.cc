@@ -65,6 +65,11 @@ void DiskModel::complete_report(DiskReport& report) const {
     report.statistics.service_time = simulator_.get_elapsed();
 }
 
+uint64_t DiskModel::get_missing_bytes(const ReplicaHeader& header) const {
+  const auto found = copies_.find({header.extent, header.disk});
+  return found != copies_.end() ? found->second->remaining_bytes : 0;
+}
+
 Task<Result<bool>> DiskModel::copy_extent(const SynchronizeRequest& request, TimePoint deadline) {
   const auto found = copies_.find({request.header.extent, request.header.disk});
   if (found == copies_.end()) {

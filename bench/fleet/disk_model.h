@@ -44,6 +44,7 @@ class DiskModel final : public fake::DiskBackend {
 
   void complete_report(DiskReport& report) const override;
   Task<Result<bool>> copy_extent(const SynchronizeRequest& request, TimePoint deadline) override;
+  uint64_t get_missing_bytes(const ReplicaHeader& header) const override;
 
  private:
   /// The time of a disk, or one direction of a link, in the present step.
