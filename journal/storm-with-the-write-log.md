@@ -43,6 +43,13 @@ because a disk cannot tell it from a scan that would stop the drain for ever.
 instead tracks the writes within the last cache size of transfers, and reads other slots if a read-back would meet one. This assumes that the drive evicts its oldest
 data first. A read-back after the cutover would reach 26 MB/s (prototype), but frees the old copy no sooner.
 
+## Result
+
+On real processes, the one undisturbed run of three gave [16.3 MB/s, and 18.8 with flash](../docs/performance.md#storm), against 20.3 and 22.2 simulated.
+With hard disks only, 8 of its 73 s followed the last copy; the rest of the gap is not traced. The drains were short and had extents of 128 MiB.
+On 24 disks of 192 MiB that take 40 ms more per request, a drain raised the p99 from 1.4 / 1.8 to 2.3 / 2.8 s (one run on a loaded host). Release 0.3 had
+an idle read p99 of 0.2 s there and 7 s in the drain, so the log has made the idle case worse.
+
 ## Spill area
 
 It is a policy without stored state, like the zones: the return finds its blocks by reading the slot headers. Without a return, a study
