@@ -16,7 +16,8 @@ mtype = {
   unknown_write_needs_barrier, release_checks_activation, release_ends_activation,
   release_reports_unknown_write,
   eviction_clears_last_writer, eviction_raises_claim, rebuild_invalidates_tokens,
-  successor_claims_once, successor_names_source, barrier_unsettles, adoption_checks_activation,
+  successor_claims_once, successor_names_source, standby_supersedes_standby,
+  barrier_unsettles, adoption_checks_activation,
   sweep_fences, sweep_all_members, sweep_commits_start_generation, sweep_notes_writer
 };
 mtype = { all_properties, stable_cache, no_lost_write, no_evicted_claim, no_released_claim };
@@ -82,8 +83,7 @@ mtype:role = { closed, reader, standby, activated };
 #define RUNS_GUEST(h) (!MIGRATION || guest_host == (h))
 #define IS_IDLE(h) (role[h] != closed && pending_value[h] == 0)
 #define CAN_READ(h) \
-  (IS_IDLE(h) && RUNS_GUEST(h) && !(role[h] == standby && has_unacknowledged_write && \
-                                    !MIGRATES_AFTER_FAILURE) && \
+  (IS_IDLE(h) && RUNS_GUEST(h) && \
    !(has_unknown_write[h] && HAS_RULE(unknown_write_needs_barrier)))
 #define CAN_COMMIT (generation < GENERATIONS)
 /* A read quorum is named by the replica that it omits. */
@@ -264,7 +264,11 @@ inline step_host(h) {
        adopt_generation(h)
      }
   :: d_step {
-       OPENS_AS_STANDBY(h) && limit[0] > 0 -> open_connection(h, standby); adopt_generation(h)
+       OPENS_AS_STANDBY(h) && limit[0] > 0 ->
+       open_connection(h, standby);
+       WHEN(HAS_RULE(standby_supersedes_standby) && delayed_activation == 0,
+            delayed_host = 0; delayed_value = 0);
+       adopt_generation(h)
      }
 
   :: read_quorum(h, 0)
@@ -298,6 +302,13 @@ inline step_host(h) {
        commit_host_claim(h);
        role[h] = activated; own_activation[h] = activation; has_claim[h] = true;
        adopt_generation(h)
+     }
+  /* The response to that claim is lost, so the standby repeats it. */
+  :: d_step {
+       pending_value[h] > 0 && role[h] == standby && CAN_COMMIT && IS_ELIGIBLE(h) &&
+           last_writer != TOKEN(h) ->
+       commit_activation();
+       commit_host_claim(h)
      }
   :: d_step {
        pending_value[h] > 0 && has_claim[h] && !has_sent[h] && sent_count <= WRITES ->

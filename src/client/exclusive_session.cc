@@ -71,7 +71,7 @@ Task<Result<SessionResponse>> ExclusiveSession::request_claim(TimePoint deadline
   return call_controller(ClaimVolumeRequest{make_header(state_.get_activation_id()),
                                             {context.instance, context.report_sequence_number},
                                             state_.get_state() == State::standby,
-                                            state_.get_generation()},
+                                            state_.get_standby_generation()},
                          deadline);
 }
 

@@ -85,6 +85,7 @@ void SessionStateMachine::complete_activation(Uuid activation_id, const SessionR
   if (token_.limit == Generation::none) token_.limit = response.volume.sessions.last_claim;
   activation_id_ = activation_id;
   activation_generation_ = generation_ = response.volume.generation;
+  standby_generation_ = response.volume.sessions.contender_generation;
   enter_state(is_standby ? State::standby : State::active);
 }
 

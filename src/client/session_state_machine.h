@@ -49,6 +49,8 @@ class SessionStateMachine {
   Uuid get_activation_id() const { return activation_id_; }
   /// Returns the generation of the session's writes.
   Generation get_generation() const { return generation_; }
+  /// See ClaimVolumeRequest::standby_generation.
+  Generation get_standby_generation() const { return standby_generation_; }
   /// See SessionReport::write_generation.
   std::optional<Generation> get_write_generation() const;
   bool has_claimed() const { return has_claimed_; }
@@ -99,6 +101,7 @@ class SessionStateMachine {
   /// No other session can have written under the generations from the first to the second.
   Generation activation_generation_ = Generation::none;
   Generation generation_ = Generation::none;
+  Generation standby_generation_ = Generation::none;
   bool is_activation_abandoned_ = false;
   bool has_requested_claim_ = false;
   bool has_claimed_ = false;

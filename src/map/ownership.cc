@@ -59,7 +59,10 @@ class OwnershipMachine {
       if (is_contended && !event.is_new_token) raise_claim();
       return make_refusal(session);
     }
-    if (is_successor && !is_contended) return {SessionOutcome::standby};
+    if (is_successor && !is_contended) {
+      supersede_standbys();
+      return {SessionOutcome::standby};
+    }
     if (event.observed_generation != volume_.generation) return {SessionOutcome::superseded};
     start_activation(session);
     // A token that the gateway has just made, as for nbdinfo, belongs to no guest.
@@ -73,7 +76,7 @@ class OwnershipMachine {
     if (!may_own(session, is_succession)) return make_refusal(session);
     if (is_succession) {
       if (has_other_writer(volume_, session)) return make_refusal(session);
-      // The destination can have failed, and another guest can have replaced it.
+      // The destination can have reconnected, or another guest can have replaced it.
       if (event.standby_generation < state_.contender_generation)
         return {SessionOutcome::superseded};
       start_activation(session);
@@ -159,11 +162,14 @@ class OwnershipMachine {
     state_.last_claim = get_successor(state_.last_claim);
     state_.outdated_limit = Generation::none;
     state_.owner_tokens.clear();
-    state_.contender_generation = Generation::none;
+  }
+
+  void supersede_standbys() {
+    state_.contender_generation = get_successor(state_.contender_generation);
   }
 
   void record_contender(const SessionIdentity& session) {
-    state_.contender_generation = volume_.generation;
+    supersede_standbys();
     if (session.client != state_.last_owner) return;
     std::vector<TokenId>& tokens = state_.owner_tokens;
     std::erase(tokens, session.token.id);

@@ -78,8 +78,8 @@ struct SessionState {
   /// The other tokens that `last_owner` has activated since `last_claim` rose, oldest first. Like
   /// `last_writer`, each is eligible on that host, and passes the ownership on to its successors.
   std::vector<TokenId> owner_tokens;
-  /// The generation of the latest activation of an existing token other than `last_writer`. It
-  /// supersedes the standbys that have opened before.
+  /// Raised by each open of an existing token other than `last_writer`. It supersedes the standbys
+  /// that have opened before.
   Generation contender_generation = Generation::none;
   /// The latest generation under which a writer may send. A snapshot waits for the writer's report
   /// while this is the volume's generation.

@@ -61,7 +61,7 @@ struct SessionResponse {
 /// client has a writer with another token.
 ///
 /// - granted: a new generation is committed, and any former writer has ended.
-/// - standby: nothing is committed. The first write sends a claim with `is_standby`.
+/// - standby: only earlier standbys are ended. The first write sends a claim with `is_standby`.
 /// - superseded: `observed_generation` is outdated. While its connection is still being opened, or
 ///   if its token is in no export name, the sender repeats the request with the new generation.
 /// - refused: the connection only reads.
@@ -101,7 +101,7 @@ struct ClaimVolumeRequest {
   /// The activation's outcome was standby. One commit then activates, claims and transfers the
   /// ownership.
   bool is_standby = false;
-  /// The volume's generation at the open of a standby.
+  /// The `contender_generation` that the open of a standby has returned.
   Generation standby_generation = Generation::none;
 };
 

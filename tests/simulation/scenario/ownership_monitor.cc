@@ -18,7 +18,8 @@ Uuid get_activation_id(const VolumeRecord& volume) {
 void OwnershipMonitor::observe_commit() {
   const auto get_key = [](const VolumeRecord& volume) {
     return std::tie(volume.owner, volume.fences.owners, volume.generation,
-                    volume.sessions.last_claim, volume.sessions.last_writer);
+                    volume.sessions.last_claim, volume.sessions.last_writer,
+                    volume.sessions.contender_generation);
   };
   for (const auto& [id, volume] : map_.get_volumes()) {
     std::vector<State>& states = states_[id];
@@ -99,12 +100,17 @@ bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
 bool OwnershipMonitor::can_be_disconnected(const Connection& connection) const {
   const std::vector<State>& states = states_.at(connection.cache.volume);
   size_t change_count = 0;
+  size_t contender_count = 0;
   for (size_t index = connection.first_state_index + 1; index < states.size(); ++index) {
     if (get_activation_id(states[index].record) != get_activation_id(states[index - 1].record)) {
       ++change_count;
     }
+    if (states[index].record.sessions.contender_generation !=
+        states[index - 1].record.sessions.contender_generation) {
+      ++contender_count;
+    }
   }
-  return change_count > (connection.is_standby ? 0 : 1);
+  return connection.is_standby ? change_count > 0 || contender_count > 1 : change_count > 1;
 }
 
 bool OwnershipMonitor::has_fence_returned(const Connection& connection, Duration start_time) const {

@@ -72,7 +72,7 @@ class OwnershipMonitor {
                        const std::deque<Operation>& history);
   /// True if the map has given a cause to refuse a write of `connection`.
   bool can_be_refused(const Connection& connection) const;
-  /// True if another activation has followed that of `connection`.
+  /// True if another activation, or for a standby another such open, has followed `connection`.
   bool can_be_disconnected(const Connection& connection) const;
   /// True if `volume fence` has returned since `start_time` for a connection that could write.
   bool has_fence_returned(const Connection& connection, Duration start_time) const;

@@ -30,6 +30,10 @@ class OwnershipMachineTest : public testing::Test {
     EXPECT_EQ(apply_event(ClaimEvent{session}), granted);
     return session;
   }
+  /// `session` has just opened.
+  ClaimEvent make_standby_claim(const SessionIdentity& session) const {
+    return {session, {}, true, volume.sessions.contender_generation};
+  }
 
   VolumeRecord volume;
   uint64_t counter = 100;
@@ -89,14 +93,30 @@ TEST_F(OwnershipMachineTest, SuccessorTakesTheOwnershipOnceAtItsFirstWrite) {
   SessionIdentity source = start_writer("a");
   SessionIdentity successor{{TokenId{1}, source.token.limit, {source.token.id}}, {}, "b"};
   ASSERT_EQ(open_session(successor), standby);
-  const SessionIdentity closed = successor;
+  const ClaimEvent closed = make_standby_claim(successor);
   ASSERT_EQ(open_session(successor), standby);
   EXPECT_TRUE(has_activation(volume, source.activation_id));
-  EXPECT_EQ(apply_event(ClaimEvent{successor, {}, true}), granted);
-  EXPECT_EQ(apply_event(ClaimEvent{successor, {}, true}), granted);
+  const ClaimEvent claim = make_standby_claim(successor);
+  EXPECT_EQ(apply_event(claim), granted);
+  EXPECT_EQ(apply_event(claim), granted);
   EXPECT_EQ(volume.owner, "b");
-  EXPECT_EQ(apply_event(ClaimEvent{closed, {}, true}), superseded);
+  EXPECT_EQ(apply_event(closed), superseded);
+  ASSERT_EQ(open_session(successor), granted);
+  EXPECT_EQ(apply_event(claim), superseded);
   EXPECT_EQ(open_session(source, true), refused);
+}
+
+TEST_F(OwnershipMachineTest, ReconnectionOfAStandbySupersedesItsEarlierConnection) {
+  SessionIdentity source = start_writer("a");
+  SessionIdentity successor{{TokenId{1}, source.token.limit, {source.token.id}}, {}, "b"};
+  ASSERT_EQ(open_session(successor), standby);
+  const ClaimEvent delayed = make_standby_claim(successor);
+  ASSERT_EQ(open_session(successor), standby);
+  EXPECT_EQ(apply_event(delayed), superseded);
+  ASSERT_EQ(open_session(source), granted);
+  ASSERT_EQ(apply_event(ClaimEvent{source}), granted);
+  EXPECT_EQ(apply_event(delayed), superseded);
+  EXPECT_EQ(apply_event(make_standby_claim(successor)), granted);
 }
 
 TEST_F(OwnershipMachineTest, MigrationKeepsOnlyTheExportNameOfTheWriterEligible) {
@@ -175,7 +195,7 @@ TEST_F(MigratedCacheTest, GuestThatHasOnlyReadSinceACrashWritesOnItsHost) {
     EXPECT_FALSE(can_write(kSuccessor, 10));
     SessionIdentity destination{{TokenId{1}, Generation{50}, {kSuccessor}}, {}, "b"};
     EXPECT_EQ(open_session(destination), standby);
-    EXPECT_EQ(apply_event(ClaimEvent{destination, {}, true}), granted);
+    EXPECT_EQ(apply_event(make_standby_claim(destination)), granted);
     apply_event(ReleaseEvent{destination});
     EXPECT_FALSE(can_write(kSuccessor, 50));
     EXPECT_FALSE(can_write(kWriter, 20));
