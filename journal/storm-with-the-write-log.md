@@ -53,7 +53,11 @@ an idle read p99 of 0.2 s there and 7 s in the drain, so the log has made the id
 ## Spill area
 
 It is a policy without stored state, like the zones: the return finds its blocks by reading the slot headers. Without a return, a study
-would take 19 more seeks for each hour of storm (reasoned). A permanent log structure was rejected for the same reason.
+would take 19 more seeks for each hour of storm (reasoned). A permanent log structure was rejected for the same reason. Without spilling, a rolling restart at 1.5 times
+the reference load had a longest write of 6 s, against 2.1 s with direct writes and 0.6 s with spilling (simulated).
+
+The first version freed a spill slot without reading the new one back, like a client's write. But a client's write goes to three disks, whereas a return can move a
+last copy, or one that a move has verified. The read-back costs a third seek for each block in idle time, and one eviction of the drive's cache for 1,024 blocks.
 
 ## What failed
 

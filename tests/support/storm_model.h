@@ -18,7 +18,7 @@ struct StormModelOptions {
   double load_factor = 1;
   double latency_ratio = 1.25;
   IoPriority priority = IoPriority::evacuation;
-  Duration duration = 100s;
+  Duration duration = 300s;
   uint32_t volume_count = 40;
   /// If not 0, a further volume keeps eight reads of this size queued on every disk.
   uint32_t saturating_slots = 0;

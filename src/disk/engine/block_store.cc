@@ -111,8 +111,8 @@ class DiskStore final : public BlockStore {
   }
   Task<std::vector<uint32_t>> read_back_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                                IoPriority priority) override {
-    const std::vector<Block> blocks =
-        co_await reader_.read_blocks(extent, std::move(indices), kHeadLimit, priority, {}, IoKind::read_back);
+    const std::vector<Block> blocks = co_await reader_.read_blocks(
+        extent, std::move(indices), kHeadLimit, priority, {}, IoKind::read_back);
     std::vector<uint32_t> intact_indices;
     std::ranges::transform(blocks, std::back_inserter(intact_indices), &Block::index);
     co_return intact_indices;

@@ -121,8 +121,9 @@ std::optional<uint32_t> Metadata::find_home_slot(BlockKey key) {
   return spill_area.has_slot(slot) ? std::nullopt : std::optional(slot);
 }
 
-bool Metadata::is_settled_at(BlockKey key, IndexEntry entry) const {
-  return index_.get_entry(key) == entry && !index_.is_corrupt(key) &&
+bool Metadata::is_settled_at(BlockKey key, const StoredVersion& stored) const {
+  const StoredVersion present = index_.get_version({key, stored.layer});
+  return present.is_same_record(stored) && !present.is_corrupt &&
          pending_writes_.find_latest(key) == nullptr;
 }
 

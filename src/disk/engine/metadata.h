@@ -54,8 +54,8 @@ class Metadata final : private JournalWriter::Source {
   /// Returns a slot outside the spill area for a spilled block, if possible the one between its
   /// neighbors. Returns nothing if free slots are scarce.
   std::optional<uint32_t> find_home_slot(BlockKey key);
-  /// True if the block is intact at `entry`, and has no pending write.
-  bool is_settled_at(BlockKey key, IndexEntry entry) const;
+  /// True if the block has the intact record `stored`, and no pending write.
+  bool is_settled_at(BlockKey key, const StoredVersion& stored) const;
   /// Takes the slot of `claim`, and returns it with its charge.
   Result<SlotClaim> claim_slot(SlotClaim claim, SpaceClass space_class);
   /// Ends a claim whose write failed or is not needed.

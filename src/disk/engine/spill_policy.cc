@@ -13,8 +13,13 @@ constexpr size_t kSequentialRunBlocks = 8;
 constexpr Duration kReturnDelay = 30s;
 /// While the disk serves clients, returns pause for this multiple of the time that they take.
 constexpr int64_t kReturnPauseFactor = 3;
-/// The slots that share one flush and commit.
+constexpr Duration kMaximumReturnPause = 5s;
+/// The spilled slots that are in memory at a time.
 constexpr uint32_t kReturnBatchSlots = 32;
+/// The blocks that share one eviction of the drive's cache, which takes a seventh of their seeks'
+/// time at most. They also hold at most this fraction of the slots.
+constexpr uint32_t kMaximumReturnedBlocks = 1024;
+constexpr uint32_t kReturnedSlotDivisor = 256;
 
 size_t count_runs(std::span<const BlockKey> keys) {
   size_t run_count = 0;
@@ -67,11 +72,7 @@ Task<void> SpillPolicy::run_returns() {
          allocator.get_free_spill_count() < allocator.get_spill_area().slot_count;) {
       co_await wait_for_idle_disk();
       if (metadata_.get_journal().has_failed()) co_return;
-      const TimePoint start_time = get_now();
-      co_await return_blocks(co_await read_spilled_blocks(remaining));
-      if (scheduler_.is_serving_clients()) {
-        co_await sleep_for(kReturnPauseFactor * (get_now() - start_time));
-      }
+      co_await return_blocks(remaining);
     }
   }
 }
@@ -115,54 +116,97 @@ std::optional<SpillPolicy::SpilledBlock> SpillPolicy::parse_spilled_block(
     uint32_t slot, const Buffer& bytes) const {
   const std::optional<SlotHeader> header = parse_slot_header(layout_.uuid, bytes);
   if (!header) return std::nullopt;
-  const BlockIndex& index = metadata_.get_index();
-  const IndexEntry entry = index.get_entry(header->key);
-  if (entry.slot != slot || header->version != index.get_slot_version(header->key) ||
+  const VersionChain chain = metadata_.get_index().get_chain(header->key);
+  const StoredVersion* const stored = find_slot_owner(chain, slot);
+  if (stored == nullptr || header->version != stored->get_slot_version() ||
       !has_valid_data(*header, bytes)) {
     return std::nullopt;
   }
   Block block = get_slot_block(*header, bytes);
-  block.version = entry.version;
-  return SpilledBlock{header->key, entry, metadata_.get_join(header->key.extent), std::move(block)};
+  block.version = stored->entry.version;
+  block.layer = stored->layer;
+  SpilledBlock spilled{header->key, *stored, metadata_.get_join(header->key.extent)};
+  append_slot_pages(layout_.uuid, spilled.key, block, spilled.join, spilled.pages);
+  return spilled;
 }
 
-Task<void> SpillPolicy::return_blocks(std::vector<SpilledBlock> blocks) {
-  const auto is_unchanged = [&](const SpilledBlock& spilled) {
-    return metadata_.is_settled_at(spilled.key, spilled.entry) &&
-           metadata_.get_join(spilled.key.extent) == spilled.join;
-  };
+bool SpillPolicy::is_unchanged(const SpilledBlock& spilled) const {
+  return metadata_.is_settled_at(spilled.key, spilled.stored) &&
+         metadata_.get_join(spilled.key.extent) == spilled.join;
+}
+
+Task<void> SpillPolicy::return_blocks(SlotRange& remaining) {
   const uint64_t cache_epoch = scheduler_.get_cache_epoch();
-  std::vector<std::pair<const SpilledBlock*, SlotClaim>> written;
-  {
-    IoStream stream(scheduler_, IoPriority::scrub, IoKind::write);
-    for (const SpilledBlock& spilled : blocks) {
-      co_await stream.acquire();
-      const auto slot =
-          is_unchanged(spilled) ? metadata_.find_home_slot(spilled.key) : std::nullopt;
-      if (!slot) continue;
-      const SlotClaim claim =
-          metadata_.claim_logged_slot({spilled.key, {spilled.entry.version, *slot}});
-      std::vector<Buffer> pages;
-      append_slot_pages(layout_.uuid, spilled.key, spilled.block, spilled.join, pages);
-      if (!co_await stream.write_volatile(layout_.get_slot_offset(*slot), std::move(pages))) {
-        metadata_.abandon_claim(claim);
-        break;
-      }
-      written.emplace_back(&spilled, claim);
-    }
+  const size_t block_limit =
+      std::clamp(layout_.slot_count / kReturnedSlotDivisor, 1U, kMaximumReturnedBlocks);
+  std::vector<SpilledBlock> written;
+  bool can_continue = true;
+  while (can_continue && remaining.slot_count > 0 && written.size() < block_limit &&
+         !scheduler_.is_copying()) {
+    const TimePoint start_time = get_now();
+    co_await write_home_slots(co_await read_spilled_blocks(remaining), written);
+    can_continue = co_await pause_return(start_time);
   }
   if (written.empty()) co_return;
-  co_await flusher_.wait_for_flush(FlushUrgency::urgent);
-  for (const auto& [spilled, claim] : written) {
-    if (scheduler_.get_cache_epoch() == cache_epoch && is_unchanged(*spilled)) {
-      metadata_.complete_claim(claim);
+  if (can_continue) {
+    co_await flusher_.wait_for_flush(FlushUrgency::urgent);
+    co_await reader_.evict_drive_cache(scheduler_.get_drive_cache().get_position(),
+                                       IoPriority::scrub);
+  }
+  for (const SpilledBlock& spilled : written) {
+    const TimePoint start_time = get_now();
+    if (can_continue && co_await read_back_home_slot(spilled) &&
+        scheduler_.get_cache_epoch() == cache_epoch && is_unchanged(spilled)) {
+      metadata_.complete_claim(*spilled.home);
     } else {
-      metadata_.abandon_claim(claim);
+      metadata_.abandon_claim(*spilled.home);
     }
+    can_continue = can_continue && co_await pause_return(start_time);
   }
   // After an error, the records stay queued.
   JournalWriter& journal = metadata_.get_journal();
   std::ignore = co_await journal.commit(journal.get_appended_position());
+}
+
+Task<void> SpillPolicy::write_home_slots(std::vector<SpilledBlock> blocks,
+                                         std::vector<SpilledBlock>& written) {
+  IoStream stream(scheduler_, IoPriority::scrub, IoKind::write);
+  for (SpilledBlock& spilled : blocks) {
+    co_await stream.acquire();
+    const auto slot = is_unchanged(spilled) ? metadata_.find_home_slot(spilled.key) : std::nullopt;
+    if (!slot) continue;
+    spilled.home = metadata_.claim_logged_slot({.key = spilled.key,
+                                                .entry = {spilled.stored.entry.version, *slot},
+                                                .layer = spilled.stored.layer});
+    if (!co_await stream.write_volatile(layout_.get_slot_offset(*slot), spilled.pages)) {
+      metadata_.abandon_claim(*spilled.home);
+      break;
+    }
+    spilled.pages.resize(1);
+    written.push_back(std::move(spilled));
+  }
+}
+
+Task<bool> SpillPolicy::read_back_home_slot(const SpilledBlock& spilled) {
+  IoStream stream(scheduler_, IoPriority::scrub);
+  co_await stream.acquire();
+  const Buffer bytes = Buffer::allocate(kSlotSize);
+  if (!co_await stream.read(layout_.get_slot_offset(spilled.home->entry.slot), bytes))
+    co_return false;
+  const bool is_intact =
+      std::ranges::equal(bytes.get_span().first(kPageSize), spilled.pages[0].get_span()) &&
+      has_valid_data(parse_slot_header(layout_.uuid, bytes).value(), bytes);
+  if (!is_intact) scheduler_.count_checksum_error();
+  co_return is_intact;
+}
+
+Task<bool> SpillPolicy::pause_return(TimePoint start_time) const {
+  if (scheduler_.is_serving_clients()) {
+    co_await sleep_for(
+        std::min(kReturnPauseFactor * (get_now() - start_time), kMaximumReturnPause));
+  }
+  co_return !metadata_.get_journal().has_failed() &&
+      metadata_.get_allocator().get_free_count() > layout_.slot_count / kReturnedSlotDivisor;
 }
 
 }  // namespace evac::store

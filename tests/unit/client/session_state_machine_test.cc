@@ -45,8 +45,8 @@ class SessionStateMachineTest : public testing::Test {
   void claim_volume(Client& client) {
     const bool is_standby = client.machine.get_state() == State::standby;
     client.machine.start_claim();
-    client.machine.complete_claim(apply_event(
-        ClaimEvent{client.get_identity(), {}, is_standby, client.machine.get_standby_generation()}));
+    client.machine.complete_claim(apply_event(ClaimEvent{
+        client.get_identity(), {}, is_standby, client.machine.get_standby_generation()}));
   }
 
   SessionResponse apply_event(const OwnershipEvent& event) {

@@ -63,7 +63,8 @@ TEST_F(StoreSchedulingTest, WriteCostsAboutOneDeviceRequest) {
 
 TEST_F(StoreSchedulingTest, ReadsAgedExtentAlmostSequentially) {
   rewrite_random_blocks(5000);
-  runtime.run_for(2min);  // The spilled blocks return.
+  // Destaging would precede the read.
+  while (store->get_log_statistics().dirty_block_count > 0) runtime.run_for(10ms);
   std::vector<uint32_t> indices(kExtentBlocks);
   std::iota(indices.begin(), indices.end(), 0);
   const TimePoint start_time = get_now();

@@ -134,6 +134,26 @@ TEST(SpillTest, PowerLossDuringTheReturnKeepsEveryBlock) {
   }
 }
 
+TEST(SpillTest, DamagedHomeSlotLeavesTheBlockInItsSpillSlot) {
+  SpillingServer server;
+  server.rewrite_blocks_during_copy(2);
+  std::set<uint64_t> home_offsets;
+  size_t damaged_count = 0;
+  server.disks[0].intercept_request = [&](bool is_write, uint64_t offset, uint64_t size) {
+    if (is_write && size == store::kSlotSize) home_offsets.insert(offset);
+    return Result<void>();
+  };
+  // Each home slot loses a data page as soon as that reaches the medium.
+  auto& pages = server.disks[0].image->pages;
+  for (const TimePoint end_time = get_now() + 2min; get_now() < end_time;) {
+    server.runtime.run_for(1ms);
+    for (const uint64_t offset : home_offsets) damaged_count += pages.erase(offset / kPageSize + 1);
+  }
+  server.disks[0].intercept_request = {};
+  EXPECT_GT(damaged_count, 0);
+  server.expect_blocks(2);
+}
+
 TEST(SpillTest, ReturnDoesNotUndoALaterWriteOrDrop) {
   for (const bool is_dropped : {false, true}) {
     SpillingServer server;

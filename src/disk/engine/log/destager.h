@@ -9,13 +9,13 @@ namespace evac::store {
 class Destager {
  public:
   /// `is_urgent` tells whether the next request should have the priority of a client.
-  Destager(const Layout& layout, IoScheduler& scheduler, Metadata& metadata, CacheFlusher& flusher,
-           std::function<bool()> is_urgent)
+  Destager(const Layout& layout, IoScheduler& scheduler, Metadata& metadata, BlockReader& reader,
+           CacheFlusher& flusher, std::function<bool()> is_urgent)
       : layout_(layout),
         scheduler_(scheduler),
         metadata_(metadata),
         flusher_(flusher),
-        spill_policy_(layout, scheduler, metadata, flusher),
+        spill_policy_(layout, scheduler, metadata, reader, flusher),
         is_urgent_(std::move(is_urgent)) {}
 
   /// Resolves the frames that are FrameState::logged now. The caller commits the journal, and
