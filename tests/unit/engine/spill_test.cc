@@ -134,6 +134,27 @@ TEST(SpillTest, PowerLossDuringTheReturnKeepsEveryBlock) {
   }
 }
 
+TEST(SpillTest, RetainedVersionsReturnInTheirLayer) {
+  SpillingServer server;
+  server.rewrite_blocks_during_copy(2);
+  Block block = make_data_block(0, 3);
+  block.layer = Layer{7};
+  ASSERT_TRUE(server.write(0, block, make_extent(1)));
+  server.runtime.run_for(2min);
+  server.restart();
+  uint64_t read_offset = 0;
+  server.disks[0].intercept_request = [&](bool, uint64_t offset, uint64_t) {
+    read_offset = offset;
+    return Result<void>();
+  };
+  const Result<Block> retained = server.runtime.run(
+      server.get_store().read_version(make_extent(1), 0, Layer::base, IoPriority::client));
+  server.disks[0].intercept_request = {};
+  EXPECT_EQ(retained->version.minor, 2);
+  EXPECT_LT(read_offset, kGiB / 2);
+  EXPECT_EQ(server.read(0, 0, make_extent(1))->version.minor, 3);
+}
+
 TEST(SpillTest, DamagedHomeSlotLeavesTheBlockInItsSpillSlot) {
   SpillingServer server;
   server.rewrite_blocks_during_copy(2);
