@@ -13,5 +13,19 @@ On a disk in use that took seconds: with three flash devices 40 s late, the purg
 
 The cancellation of a drop is part of its record. Each extent of a disk that logs reserves 32 bytes of the index for its cancellation, so none is ever refused.
 
-`accept-salvage` also ends the binding, so it is refused while the ring's host is open. Replaying into a store that is already serving
-would change blocks under replicas that have reported their contents, so the replay still needs a restart.
+## Accepting the salvage too early
+
+`accept-salvage` ends the binding too. Before the device had appeared, it silently gave up acknowledged writes. It now needs `--force` while a ring is missing.
+The binding ends in the journal before the salvage mark does. A task used to end it 50 ms later, so a crash in between could replay into a disk that counted as intact.
+
+## Replaying without a restart
+
+| Option | Result |
+|---|---|
+| Replay into the serving store | It would change blocks under replicas that have reported their contents. |
+| Reopen only the salvaged disk | A shard has no such path: a disk is registered with its shard's instance. |
+| **Reopen the shard's disks, as after a revocation** | Most of them wait for the same ring. The shard waits until the ring has been read, so a hung device causes no loop. |
+| Also clear the salvage mark after a complete replay | Wrong. While the ring was missing, a read can have found one version on the whole write set and returned it as final. The replay can add an unacknowledged later one, and only a salvaged disk's versions can be disproved. |
+
+So if all three logs of an extent were late, an operator still has to run `accept-salvage`, which then loses nothing. A disk that is a witness and whose versions
+can be disproved would end that, but is a third kind of answer in the synchronization, and was not modelled.

@@ -77,12 +77,27 @@ server, and the 30 s ran while the host's thread was still waiting for it. In a 
 A ring now never gives up a frame of a disk that is not removed. A missing path is tried for a minute, no timeout runs while a thread waits for a controller or key, and a salvaged disk keeps the binding of a missing ring. It replays
 that ring only at an opening, because a verified replica must not gain a write that no fence has waited for. The retained binding is not in the Spin model.
 
+## A ring that waits for a dead disk
+
+A reopened ring at first wrote nothing until all its disks had replayed it. So one dead disk took a server's flash device away from the next restart until an operator removed that disk.
+
+| Option | Verdict |
+|---|---|
+| Give up the frames once the map has repaired the disk's extents | Safe, but the device stays unused during the repair, when it is needed most. |
+| Copy the frames into a new lap | A crash in the middle leaves a last header that lists half of them. It needs a second kind of header, and room for the copies. |
+| Store them in the host's own slots | The catalog, the map's mirror and `fsck` would see extents that the host does not have. |
+| **Resume the ring where it ended** | The relocation that serves a hung disk keeps the frames. Every opening takes this path, and the timeout for absent disks is gone. |
+
+The first version named torn frames as void in the opening's mark. It passed the crash tests, and Spin refuted it in 28 steps: a second power loss garbles that mark,
+an invalid header at the end counts as a mark, and the torn frame becomes a corrupt block. The opening now overwrites the header of a torn frame first.
+
+A frame that stays for good kept the ring over half full in every second half of a lap, in which all disks destage at once. Frames older than 6 s are therefore moved from a half-full ring.
+
 ## Costs and limits
 
 - `src/disk/engine/log` has about 2,000 lines. The direct path stays, for SSDs, copies and long runs.
 - A server that crashes and loses a host has all its bound disks salvaged. Swapping disks between two crashed servers can so leave an extent
   waiting for `accept-salvage`; two seeds did that. A clean stop avoids it.
-- A disk that dies while bound keeps its rings read-only from the next restart until it is removed. Other rings serve meanwhile.
 - Once its spill zone is full, a busy server of two disks is slower than with direct writes. On disks of 2 GiB at 1.5 times the load, the simulated mean is
   220 to 310 ms against 165, and with four disks 90 to 120 against 180. Yielding to 2, 4 or 6 requests differed by less than the noise of one seed.
 - Rings are verified at each opening, and not by the scrubber.

@@ -44,6 +44,10 @@
 #ifndef RELOCATIONS
 #define RELOCATIONS 0
 #endif
+/* A reopened ring continues with its frames before the disk has replayed them. */
+#ifndef RESUMPTIONS
+#define RESUMPTIONS 0
+#endif
 #ifndef REMOVED_RULE
 #define REMOVED_RULE no_rule
 #endif
@@ -60,7 +64,9 @@ mtype:rule = {
   position_after_records, ring_keeps_live_frames, relocation_keeps_old_frame, ring_awaits_replay,
   restart_repairs_headers, replay_if_newer, replay_from_position,
   drop_cancels_frames, floor_awaits_frames, reversion_awaits_frames,
-  missing_ring_stays_bound, ring_awaits_late_replay, operation_cancels_missing_frames
+  missing_ring_stays_bound, ring_awaits_late_replay, operation_cancels_missing_frames,
+  resumption_keeps_frames, resumption_empties_torn_frames, resumption_keeps_damage,
+  resumption_repairs_before_mark, resumption_spares_end, lost_ring_does_not_resume
 };
 mtype:property = { all_properties, no_reversion, no_resurrection, no_false_error };
 
@@ -86,6 +92,8 @@ byte queued_count;
 #define RELEASED journal[(HAS_RULE(release_after_commit) -> 0 : queued_count)]
 
 #define IDENTITY(stream, number, version) ((stream) * 64 + (number) * 8 + (version))
+/* The identity of a torn frame that a resumed ring has emptied. */
+#define VOID IDENTITY(0, 0, 1)
 typedef Header {
   bool is_invalid; bool has_damaged_block; byte sequence; byte request_start; byte request_end;
   byte first_retained; byte stream; byte identity; byte previous[2]
@@ -103,13 +111,18 @@ typedef Ring {
   byte size; byte first_retained; byte written_stream; byte identity[2]; byte previous[2]
 }
 Ring rings[RING_COUNT];
+/* A resumed ring has yet to start its first mark. */
+bool is_marking[RING_COUNT];
+/* Before that, the sequences of the torn frames that it has yet to empty. Only ring 0 resumes. */
+byte torn[2];
 
 #define QUEUED 1
 #define SENT 2
 #define LOGGED 3
 #define STORED 4
-typedef Frame { byte state; byte version; byte ring; byte sequence }
-/* By frame number. The disk has released those below `first_live`. */
+typedef Frame { byte state; byte version; byte ring; byte sequence; bool is_damaged }
+/* By frame number. The disk has released those below `first_live`. While the disk is closed, they
+ * are the frames that a resumed ring has found. */
 Frame frames[WRITE_COUNT];
 byte frame_count; byte first_live;
 
@@ -117,6 +130,7 @@ bool is_open = true; bool is_replayed; bool has_fault; bool has_missing_ring; by
 byte last_version; byte acknowledged_version; bool is_data_acknowledged;
 byte write_count; byte request_count; byte crash_count; byte damage_count; byte loss_count;
 byte operation_count; byte stream_count; byte stall_count; byte relocation_count;
+byte resumption_count;
 hidden byte i, j, s, last, end, required_end, identity, is_lost, is_damaged;
 
 inline copy_journal(to, from) {
@@ -145,7 +159,8 @@ inline store_header(r, k) {
   HEADER(r, s).first_retained = rings[r].first_retained;
   HEADER(r, s).stream = rings[r].written_stream; HEADER(r, s).identity = rings[r].identity[k];
   HEADER(r, s).previous[0] = rings[r].previous[0]; HEADER(r, s).previous[1] = rings[r].previous[1];
-  HEADER(r, s).has_damaged_block = false
+  HEADER(r, s).has_damaged_block =
+    rings[r].identity[k] != 0 && frames[rings[r].identity[k] / 8 % 8].is_damaged
 }
 
 /* Starts a request with up to `limit` queued frames, or a pure mark. Does nothing in a full ring. */
@@ -174,7 +189,7 @@ inline start_request(r, limit, is_relocating) {
 
 inline mark_frame(r, marked, marked_sequence) {
   j = marked / 8 % 8;
-  WHEN(marked != 0 && marked / 64 == rings[r].stream && j >= first_live,
+  WHEN(marked > VOID && marked / 64 == rings[r].stream && j >= first_live,
     REPORT_REACHED(frames[j].state == LOGGED, relocated_frame);
     REPORT_REACHED(frames[j].state == STORED, late_frame);
     frames[j].sequence = marked_sequence;
@@ -204,26 +219,35 @@ inline find_last_header(r) {
   }
 }
 
-inline replay_ring(r) {
+inline find_end(r) {
   find_last_header(r);
   end = HEADER(r, last).request_end;
   /* An old header proves that the last request was not marked, and may be incomplete. */
   required_end = (HEADER(r, end).is_invalid || !HAS_RULE(unmarked_frame_discarded) -> end
                                                             : HEADER(r, last).request_start);
   WHEN(HAS_RULE(end_needs_proof) && HEADER(r, end).is_invalid && HEADER(r, end + 1).is_invalid,
-       is_lost = true);
+       is_lost = true)
+}
+
+/* Sets `identity` and `is_damaged` for the sequence `s`. The identity 255 is unknown. */
+inline scan_frame(r) {
+  identity = 255; is_damaged = !IS_NEW(r, s) || HEADER(r, s).has_damaged_block;
+  WHEN(IS_NEW(r, s), identity = HEADER(r, s).identity);
+  for (i : s + 1 .. end - 1) {
+    j = HEADER(r, i).request_start - (HEADER(r, i).previous[1] != 0 -> 2 : 1);
+    WHEN(IS_NEW(r, i) && j <= s && s < HEADER(r, i).request_start && !IS_NEW(r, s),
+         identity = HEADER(r, i).previous[s - j])
+  }
+  WHEN(is_damaged && (s >= required_end || !HAS_RULE(damaged_frame_is_corrupt)), identity = 0);
+  WHEN(identity == 255 && HAS_RULE(unknown_frame_loses_log), is_lost = true)
+}
+
+inline replay_ring(r) {
+  find_end(r);
   WHEN(HAS_RULE(unlisted_stream_is_lost) &&
        (last == 0 || HEADER(r, last).stream != DURABLE.stream[r]), is_lost = true);
   for (s : (last == 0 -> end : HEADER(r, last).first_retained) .. end - 1) {
-    identity = 255; is_damaged = !IS_NEW(r, s) || HEADER(r, s).has_damaged_block;
-    WHEN(IS_NEW(r, s), identity = HEADER(r, s).identity);
-    for (i : s + 1 .. end - 1) {
-      j = HEADER(r, i).request_start - (HEADER(r, i).previous[1] != 0 -> 2 : 1);
-      WHEN(IS_NEW(r, i) && j <= s && s < HEADER(r, i).request_start,
-           identity = HEADER(r, i).previous[s - j])
-    }
-    WHEN(is_damaged && (s >= required_end || !HAS_RULE(damaged_frame_is_corrupt)), identity = 0);
-    WHEN(identity == 255 && HAS_RULE(unknown_frame_loses_log), is_lost = true);
+    scan_frame(r);
     j = identity % 8;
     WHEN(identity != 255 && identity / 64 == DURABLE.stream[r] &&
          (identity / 8 % 8 >= DURABLE.stream_position[r] || !HAS_RULE(replay_from_position)) &&
@@ -233,6 +257,66 @@ inline replay_ring(r) {
       APPENDED.version = j; APPENDED.contents = (is_damaged -> LOST : DATA);
       REPORT_REACHED(is_damaged, corrupt_block); REPORT_REACHED(crash_count > 1, second_replay))
   }
+}
+
+inline clear_frames() {
+  for (i : 0 .. WRITE_COUNT - 1) {
+    frames[i].state = 0; frames[i].version = 0; frames[i].ring = 0; frames[i].sequence = 0;
+    frames[i].is_damaged = false
+  }
+  frame_count = 0; first_live = 0
+}
+
+inline repair_headers(r, spared_position) {
+  for (i : 0 .. RING_SIZE - 1) {
+    WHEN(HEADER(r, i).is_invalid && i != (spared_position) && HAS_RULE(restart_repairs_headers),
+         HEADER(r, i).is_invalid = false; HEADER(r, i).sequence = 0)
+  }
+  skip
+}
+
+/* Continues the ring after its last request, with the frames that it retains. Until the disk opens,
+ * pure marks stand for the requests of other disks. Does nothing if the ring is lost. */
+inline resume_ring(r) {
+  is_lost = false; find_end(r);
+  for (s : HEADER(r, last).first_retained .. end - 1) { scan_frame(r) }
+  WHEN(last != 0 && (!is_lost || !HAS_RULE(lost_ring_does_not_resume)),
+    resumption_count++; rings[r].phase = RESTARTING; rings[r].next_sequence = end;
+    rings[r].stream = HEADER(r, last).stream;
+    for (s : HEADER(r, last).first_retained .. end - 1) {
+      scan_frame(r); j = identity / 8 % 8;
+      WHEN(identity == 255 || identity / 64 != rings[r].stream || identity == 0, identity = VOID);
+      WHEN(s >= HEADER(r, last).request_start && HEADER(r, last).identity != 0,
+           rings[r].previous[s - HEADER(r, last).request_start] = identity);
+      WHEN(s >= required_end && is_damaged && HAS_RULE(resumption_empties_torn_frames) &&
+           (!IS_NEW(r, s) || HEADER(r, s).identity > VOID),
+        if
+        :: IS_NEW(r, s) && torn[0] != 0 -> torn[1] = s
+        :: else -> torn[1] = torn[0]; torn[0] = s
+        fi);
+      WHEN(identity != VOID && HAS_RULE(resumption_keeps_frames),
+        frames[j].is_damaged = is_damaged && (frames[j].state == 0 || frames[j].is_damaged);
+        WHEN(frames[j].state == 0 || s < HEADER(r, last).request_start, frames[j].sequence = s);
+        frames[j].state = (is_damaged && !HAS_RULE(resumption_keeps_damage) -> 0 : LOGGED);
+        WHEN(frames[j].state == 0, frames[j].sequence = 0);
+        frames[j].version = identity % 8; frames[j].ring = r; frame_count = MAX(frame_count, j + 1))
+    }
+    s = (rings[r].previous[0] != 0 && HAS_RULE(resumption_spares_end) -> end % RING_SIZE : RING_SIZE);
+    WHEN(HAS_RULE(resumption_repairs_before_mark) || rings[r].previous[0] == 0, repair_headers(r, s));
+    is_marking[r] = rings[r].previous[0] != 0;
+    REPORT_REACHED(torn[1] != 0, two_torn_frames))
+}
+
+inline empty_torn_frame(r) {
+  find_last_header(r); s = torn[0];
+  HEADER(r, s).request_start = HEADER(r, last).request_start;
+  HEADER(r, s).request_end = HEADER(r, last).request_end;
+  HEADER(r, s).first_retained = HEADER(r, last).first_retained;
+  HEADER(r, s).stream = HEADER(r, last).stream;
+  HEADER(r, s).previous[0] = HEADER(r, last).previous[0];
+  HEADER(r, s).previous[1] = HEADER(r, last).previous[1];
+  HEADER(r, s).is_invalid = false; HEADER(r, s).sequence = s; HEADER(r, s).identity = VOID;
+  torn[0] = torn[1]; torn[1] = 0
 }
 
 /* A hidden variable is valid only within one d_step, because backtracking does not restore it. */
@@ -249,12 +333,16 @@ inline tear_frame(r, k) {
 
 inline cut_power(r) {
   tear_frame(r, 0); tear_frame(r, 1);
+  if
+  :: r == 0 && torn[0] != 0 -> HEADER(r, torn[0]).is_invalid = true
+  :: true
+  fi;
   WHEN(!HAS_RULE(one_request_at_a_time) && rings[r].size > 0 && rings[r].previous[0] != 0,
        HEADER(r, rings[r].next_sequence - 1).has_damaged_block = true);
   d_step {
     rings[r].phase = READ_ONLY; rings[r].next_sequence = 0; rings[r].stream = 0;
     rings[r].listed_stream = 0; rings[r].size = 0; rings[r].first_retained = 0;
-    rings[r].written_stream = 0;
+    rings[r].written_stream = 0; is_marking[r] = false; torn[0] = 0; torn[1] = 0;
     for (i : 0 .. 1) { rings[r].identity[i] = 0; rings[r].previous[i] = 0 }
     skip
   }
@@ -294,18 +382,20 @@ inline cut_power(r) {
        find_last_header(r); rings[r].phase = RESTARTING; \
        rings[r].next_sequence = (last == 0 -> 1 : last / RING_SIZE + 2) * RING_SIZE; \
        start_request(r, 0, false) } \
-  :: d_step { rings[r].phase == RESTARTING && rings[r].size == 0 -> \
-       for (i : 0 .. RING_SIZE - 1) { \
-         WHEN(HEADER(r, i).is_invalid && HAS_RULE(restart_repairs_headers), \
-              HEADER(r, i).is_invalid = false; HEADER(r, i).sequence = 0) } \
-       rings[r].phase = ACTIVE } \
+  :: d_step { rings[r].phase == READ_ONLY && !is_open && !is_replayed && \
+              r == 0 && resumption_count < RESUMPTIONS -> resume_ring(r) } \
+  :: d_step { r == 0 && torn[0] != 0 -> empty_torn_frame(r) } \
+  :: d_step { is_marking[r] && torn[0] == 0 -> is_marking[r] = false; start_request(r, 0, false) } \
+  :: d_step { rings[r].phase == RESTARTING && rings[r].size == 0 && !is_marking[r] && torn[0] == 0 -> \
+       repair_headers(r, RING_SIZE); rings[r].phase = ACTIVE } \
   :: d_step { !is_open && !is_replayed && loss_count < LOSSES && rings[r].size == 0 -> \
        loss_count++; has_fault = true; \
        for (i : 0 .. RING_SIZE - 1) { HEADER(r, i).is_invalid = false; HEADER(r, i).sequence = 0 }; skip }
 
 /* Reduction: damage matters only to a replay, so it happens while the power is off. */
 #define DAMAGE_STEP(p, field) \
-  :: d_step { !is_open && !is_replayed && damage_count < DAMAGES && (p) < RING_SIZE -> \
+  :: d_step { !is_open && !is_replayed && rings[0].stream == 0 && \
+              damage_count < DAMAGES && (p) < RING_SIZE -> \
        damage_count++; has_fault = true; headers[(p) % RING_SIZE].field = true }
 #define DAMAGE_STEPS(p) DAMAGE_STEP(p, is_invalid) DAMAGE_STEP(p, has_damaged_block)
 #define CAN_OPERATE (is_open && operation_count < OPERATIONS && CAN_APPEND(1))
@@ -417,11 +507,9 @@ end_of_steps:
          crash_count++; has_garbled_header = false; is_open = false; is_replayed = false;
          has_missing_ring = false;
          for (i : 1 .. queued_count) { copy_journal(journal[i], empty_journal) }
-         for (i : 0 .. WRITE_COUNT - 1) {
-           frames[i].state = 0; frames[i].version = 0; frames[i].ring = 0; frames[i].sequence = 0
-         }
+         clear_frames();
          for (i : 0 .. RING_COUNT - 1) { is_unbinding[i] = false }
-         queued_count = 0; frame_count = 0; first_live = 0
+         queued_count = 0
        }
      }
   :: d_step {
@@ -441,11 +529,15 @@ end_of_steps:
        append_record(); end_bindings()
      }
   :: d_step {
-       !is_open && !is_replayed && late_ring_count < LATE_RINGS && DURABLE.stream[0] != 0 ->
+       !is_open && !is_replayed && late_ring_count < LATE_RINGS && DURABLE.stream[0] != 0 &&
+       rings[0].stream == 0 ->
        late_ring_count++; is_replayed = true; append_record();
        has_missing_ring = HAS_RULE(missing_ring_stays_bound);
        WHEN(!has_missing_ring, end_bindings())
      }
-  :: d_step { !is_open && is_replayed && queued_count == 0 && crash_count < CRASHES -> is_open = true }
+  :: d_step { !is_open && is_replayed && queued_count == 0 && crash_count < CRASHES ->
+       is_open = true; clear_frames();
+       for (i : 0 .. RING_COUNT - 1) { rings[i].stream = 0 }
+       skip }
   od
 }

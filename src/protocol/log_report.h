@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
 
 namespace evac {
 
@@ -9,7 +12,7 @@ namespace evac {
 struct LogReport {
   /// The disk's ring accepts frames.
   bool is_ring_active = false;
-  /// The ring is being read or formatted, or awaits the replay of its disks.
+  /// The ring is being read or formatted, or is lost and awaits the replay of its disks.
   bool is_ring_starting = false;
   /// No open disk is bound to the ring, and none can bind to it.
   bool is_ring_released = false;
@@ -21,6 +24,10 @@ struct LogReport {
   uint64_t dirty_block_count = 0;
   uint64_t logged_write_count = 0;
   uint64_t direct_write_count = 0;
+  /// The disk has opened without the rings of these hosts, and can still replay them.
+  std::vector<Uuid> missing_hosts;
+  /// Describes the disk's ring.
+  bool has_frames_of_closed_disk = false;
 };
 
 }  // namespace evac

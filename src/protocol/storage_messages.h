@@ -257,6 +257,8 @@ struct AcceptSalvageRequest {
 
   /// Names only the disk.
   ReplicaHeader header;
+  /// Also gives up the writes in a missing write log, which the disk could still replay.
+  bool is_forced = false;
 };
 
 /// Gives up the blocks of a disk that are kept as possible last copies, and so delay a cutover or a

@@ -27,7 +27,9 @@ LogReport make_log_report(const HostedDisk& disk) {
           .ring_written_bytes = statistics.ring_written_bytes,
           .dirty_block_count = statistics.dirty_block_count,
           .logged_write_count = statistics.logged_write_count,
-          .direct_write_count = statistics.direct_write_count};
+          .direct_write_count = statistics.direct_write_count,
+          .missing_hosts = statistics.missing_hosts,
+          .has_frames_of_closed_disk = statistics.has_frames_of_closed_disk};
 }
 
 DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {

@@ -16,6 +16,20 @@ namespace evac {
 namespace {
 
 constexpr Duration kRestartDelay = 500ms;
+constexpr Duration kLateRingPollInterval = 1s;
+
+/// Completes when a disk can replay a ring that was missing at its opening. Only an opening
+/// replays, because a replica must not gain a write after it has reported its contents.
+Task<void> wait_for_late_ring(const DiskSet& disks) {
+  while (true) {
+    co_await sleep_for(kLateRingPollInterval);
+    for (const auto& disk : disks.get_hosted_disks()) {
+      if (disk->store->has_failed() || !disk->store->get_log_statistics().has_late_ring) continue;
+      log_message(LogLevel::warning, "a missing write log has appeared: disk={}", disk->id);
+      co_return;
+    }
+  }
+}
 
 /// One registration of a shard's disks, from opening them until the map revokes one.
 class ShardInstance {
@@ -24,6 +38,7 @@ class ShardInstance {
                 std::set<std::string>& added_paths)
       : network_(network),
         options_(options),
+        has_write_log_(context.write_log != nullptr),
         shard_(network, options.controllers, context.process_id),
         service_(shard_, server_),
         metadata_service_(shard_, server_),
@@ -55,7 +70,12 @@ class ShardInstance {
       status = std::unexpected(co_await registrar_.run_registrations());
       revoked.notify_all();
     };
+    const auto reopen_for_late_ring = [&]() -> Task<void> {
+      co_await wait_for_late_ring(shard_.disks);
+      revoked.notify_all();
+    };
     TaskScope followers;
+    if (has_write_log_) followers.spawn(reopen_for_late_ring());
     followers.spawn(register_until_refused());
     for (RpcClient* controller : shard_.controllers.get_connections()) {
       followers.spawn(follow_until_revoked(controller));
@@ -67,6 +87,7 @@ class ShardInstance {
  private:
   Network& network_;
   const ShardOptions& options_;
+  const bool has_write_log_;
   ShardState shard_;
   RpcServer server_;
   ReplicaService service_;
@@ -84,7 +105,8 @@ Task<Error> run_storage_shard(Network& network, ServerContext& context, ShardOpt
         co_await ShardInstance(network, context, options, added_paths).run();
     if (!result && result.error().code != ErrorCode::conflict) co_return result.error();
     log_message(LogLevel::warning,
-                "the map has revoked a disk or needs a recovery; registering again: shard={}",
+                "the map has revoked a disk or needs a recovery, or a disk can replay its write "
+                "log; registering again: shard={}",
                 options.shard_index);
     co_await sleep_for(kRestartDelay);
   }

@@ -155,6 +155,16 @@ def test_page_advises_pulling_only_with_current_data_and_after_the_removal(brows
     wait_for_text(browser, "#pullable", disk["serial"])
 
 
+def test_page_lists_flash_devices(browser, start_cluster):
+    cluster = start_cluster(servers=3, disks_per_server=1, racks=3, flash_size="64MiB")
+    browser.get(HttpInterface(cluster).url)
+    wait_for_text(browser, "#flash .muted", "3 of 3 active")
+    device = cluster.run_json("flash", "list")[-1]
+    cluster.run("sim", "fail", device["id"])
+    wait_for_text(browser, "#flash .muted", "2 of 3 active")
+    wait_for_text(browser, "#flash tbody tr", f"{device['id']}\t{device['server']}\tfailed")
+
+
 def create_large_overview(overview):
     """Replaces the disks of a real document by 100 racks of 10 servers; a tenth is draining."""
     drain = {"total_extents": 4000, "remaining_extents": 1000, "remaining_seconds": 5400}

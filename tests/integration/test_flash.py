@@ -31,8 +31,9 @@ def test_flash_device_takes_no_extent_and_counts_in_no_capacity(start_cluster):
     plain = start_cluster(servers=4, racks=4)
     cluster = start_cluster(servers=4, racks=4, flash_size="512MiB")
     devices = list_flash_devices(cluster)
-    assert sorted((device["server"], device["state"]) for device in devices) == [
-        (server, "active") for server in cluster.list_process_names("storage")]
+    assert sorted(device["server"] for device in devices) == cluster.list_process_names("storage")
+    for device in devices:
+        wait_for_flash_condition(cluster, device["id"], "active")
     assert list_flash_devices(plain) == []
     assert cluster.get_status()["capacity"]["limit_bytes"] == (
         plain.get_status()["capacity"]["limit_bytes"])
@@ -43,7 +44,8 @@ def test_flash_device_takes_no_extent_and_counts_in_no_capacity(start_cluster):
     used_ids = {disk_id for extent in cluster.run_json("volume", "extents", "volume")
                 for disk_id in extent["disks"]}
     assert not {device["id"] for device in devices} & (used_ids | set(cluster.list_disk_ids()))
-    assert {device["state"] for device in list_flash_devices(cluster)} == {"active"}
+    for device in devices:
+        wait_for_flash_condition(cluster, device["id"], "active")
     assert_three_copies(cluster)
 
     metrics = HttpInterface(cluster).get_metrics()

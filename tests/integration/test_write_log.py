@@ -39,6 +39,12 @@ def create_logged_volume(cluster):
     return handle, contents
 
 
+def list_waiting_disks(cluster):
+    return [disk_id for check in cluster.get_status()["checks"]
+            if check["code"] == "missing_write_log"
+            for disk_id in check["message"].split(": ")[1].split(", ")]
+
+
 def destroy_file(path):
     size = Path(path).stat().st_size
     with Path(path).open("wb") as file:
@@ -198,14 +204,14 @@ def test_loss_of_all_flash_devices_in_a_crash_blocks_reads_until_accept_salvage(
         read = executor.submit(handle.pread, BLOCK_SIZE, 0)
         assert not wait([read], timeout=3).done
         assert cluster.get_status()["health"] == "critical"
-        cluster.run("disk", "accept-salvage", *cluster.list_disk_ids())
+        cluster.run("disk", "accept-salvage", "--force", *cluster.list_disk_ids())
         read.result()
     unchanged_offset = CHANGED_BLOCK_COUNT * BLOCK_SIZE
     assert_contents(handle, contents[unchanged_offset:], unchanged_offset)
     assert_three_copies(cluster)
 
 
-def test_accept_salvage_is_refused_until_late_flash_devices_are_replayed(start_cluster):
+def test_late_flash_devices_are_replayed_without_a_restart(start_cluster):
     cluster = start_cluster(**FLASH_OPTIONS | THREE_SERVERS)
     devices, servers = list_flash_devices(cluster), cluster.list_process_names("storage")
     paths = [Path(device["path"]) for device in devices]
@@ -218,18 +224,29 @@ def test_accept_salvage_is_refused_until_late_flash_devices_are_replayed(start_c
     with ThreadPoolExecutor(len(servers)) as executor:
         list(executor.map(cluster.start_process, servers))
     wait_until(lambda: list_servers_with_lost_log(cluster) == servers, "three lost logs")
-    for path in paths:
-        path.with_suffix(".absent").replace(path)
+    wait_until(lambda: list_check_codes(cluster).count("missing_write_log") == len(servers),
+               "the check missing_write_log for each server")
+    messages = [check["message"] for check in cluster.get_status()["checks"]]
     for device in devices:
-        wait_for_flash_condition(cluster, device["id"], "starting")
-    disk_ids = cluster.list_disk_ids()
+        assert any(f"{device['server']} have not replayed the write log on {device['id']}:" in text
+                   for text in messages)
+        result = cluster.run("flash", "remove", "--force", device["id"], expected_status=1)
+        assert "can hold acknowledged writes" in result.stderr
+    disk_ids = list_waiting_disks(cluster)
     for disk_id in disk_ids:
         result = cluster.run("disk", "accept-salvage", disk_id, expected_status=1)
-        assert "restart its server first" in result.stderr
-    cluster.kill_processes(*servers)
-    for server in servers:
-        cluster.start_process(server)
-    wait_until(lambda: "salvaged_disk" in list_check_codes(cluster), "the check salvaged_disk")
+        assert "pass --force, which gives up the writes" in result.stderr
+    for path in paths:
+        path.with_suffix(".absent").replace(path)
+
+    def have_disks_replayed():
+        codes = list_check_codes(cluster)
+        return (all(disk["state"] == "active" for disk in cluster.list_disks())
+                and "missing_write_log" not in codes and "salvaged_disk" in codes)
+
+    for device in devices:
+        wait_for_flash_condition(cluster, device["id"], "active")
+    wait_until(have_disks_replayed, "the replay of all logs")
     for disk_id in disk_ids:
         # A disk that its peers have verified meanwhile refuses the command.
         cluster.run("disk", "accept-salvage", disk_id, expected_status=None)

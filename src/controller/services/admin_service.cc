@@ -10,6 +10,7 @@
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
 #include "controller/services/flash_status.h"
+#include "controller/services/missing_logs.h"
 #include "controller/services/record_wait.h"
 
 namespace evac {
@@ -69,6 +70,7 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       return cancel_drain(record) ? "undrained" : "";
     }
     case DiskAction::remove:
+      EVAC_TRY(check_log_host_removal(fleet, record));
       if (record.is_log_device) EVAC_TRY(check_flash_removal(fleet, fleet.get_disk(record.id)));
       if (const size_t count = state.get_disk_extents(record.id).size(); count > 0) {
         return make_error(ErrorCode::conflict,

@@ -137,7 +137,8 @@ class Describer {
     return {"disk accept-loss", "", fmt::format("{}", request.header.disk)};
   }
   Description operator()(const AcceptSalvageRequest& request) const {
-    return {"disk accept-salvage", "", fmt::format("{}", request.header.disk)};
+    return {"disk accept-salvage", "",
+            fmt::format("{}{}", request.header.disk, request.is_forced ? " --force" : "")};
   }
   Description operator()(const InjectFaultsRequest& request) const {
     return {"sim", "", fmt::format("{}", request.disk)};

@@ -10,6 +10,7 @@
 #include "controller/services/awaited_disks.h"
 #include "controller/services/flash_status.h"
 #include "controller/services/health_checks.h"
+#include "controller/services/missing_logs.h"
 #include "controller/services/placement_status.h"
 
 namespace evac {
@@ -25,7 +26,7 @@ DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t exten
   if (!fleet.is_available(disk)) return DiskState::offline;
   if (!disk.record.is_flagged()) return DiskState::active;
   const bool is_empty = disk.record.is_log_device
-                            ? disk.report.log.is_ring_released
+                            ? is_flash_drained(fleet, disk)
                             : extent_count == 0 && disk.report.usage.used_bytes == 0;
   return is_empty ? DiskState::drained : DiskState::draining;
 }
@@ -160,6 +161,7 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
 std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
                                          const std::vector<DiskId>& removed_disks) {
   std::vector<DiskSummary> summaries;
+  const MissingLogs missing_logs = list_missing_logs(controller.fleet);
   const std::set<DiskId> holders = list_needed_holders(controller.fleet, controller.get_map());
   for (const FleetDisk& disk : controller.fleet.get_disks()) {
     if (disk.record.presence == DiskPresence::removed &&
@@ -180,7 +182,8 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
          .service_time = disk.report.statistics.service_time,
          .last_scrub_time = disk.report.last_scrub_time,
          .held_bytes = state == DiskState::failed ? 0 : disk.report.usage.held_bytes,
-         .is_needed_holder = holders.contains(disk.record.id),
+         .is_needed_holder =
+             holders.contains(disk.record.id) || missing_logs.contains(disk.record.uuid),
          .log = disk.report.log});
     if (disk.record.is_log_device) {
       summaries.back().flash_condition = get_flash_condition(controller.fleet, disk);

@@ -23,9 +23,19 @@ FlashCondition get_flash_condition(const Fleet& fleet, const FleetDisk& device) 
   return is_starting ? FlashCondition::starting : FlashCondition::stalled;
 }
 
+bool is_flash_drained(const Fleet& fleet, const FleetDisk& device) {
+  const auto is_awaited = [&](const FleetDisk& disk) {
+    return disk.server_number == device.server_number && disk.record.has_capacity() &&
+           !fleet.is_available(disk);
+  };
+  const LogReport& log = device.report.log;
+  return log.is_ring_released &&
+         !(log.has_frames_of_closed_disk && std::ranges::any_of(fleet.get_disks(), is_awaited));
+}
+
 Result<void> check_flash_removal(const Fleet& fleet, const FleetDisk& device) {
   if (device.record.is_lost() || device.report.has_failed ||
-      (fleet.is_available(device) && device.report.log.is_ring_released)) {
+      (fleet.is_available(device) && is_flash_drained(fleet, device))) {
     return {};
   }
   return make_error(

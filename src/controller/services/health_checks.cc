@@ -10,6 +10,7 @@
 #include "controller/services/flash_status.h"
 #include "controller/services/loss_service.h"
 #include "controller/services/maintenance_service.h"
+#include "controller/services/missing_logs.h"
 #include "controller/services/placement_status.h"
 
 namespace evac {
@@ -188,6 +189,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_stalled_disks(controller, checks);
   check_flash_devices(controller.fleet, checks);
   if (status.min_copies == 0) check_lost_extents(controller.get_map(), checks);
+  check_missing_logs(controller.fleet, checks);
   check_salvaged_disks(controller, checks);
   check_former_copies(controller.fleet, checks);
   check_former_holders(controller, checks);

@@ -68,6 +68,13 @@ Json list_pullable_disks(const ClusterSnapshot& snapshot) {
   return rows;
 }
 
+Json list_flash_devices(const ClusterSnapshot& snapshot) {
+  Json rows = Json::array();
+  for (const DiskSummary& device : snapshot.flash_devices)
+    rows.push_back(convert_flash_to_json(device));
+  return rows;
+}
+
 Json list_busiest_volumes(const ClusterSnapshot& snapshot) {
   Json volumes = Json::array();
   for (const VolumeStatistics& volume : snapshot.volumes.volumes) {
@@ -112,6 +119,7 @@ Json build_overview(std::string_view controller_name, const ClusterSnapshot& sna
           {"events", list_recent_events(snapshot, std::nullopt)},
           {"free_bytes_by_rack", sum_free_space_by_rack(snapshot)},
           {"pullable_disks", list_pullable_disks(snapshot)},
+          {"flash_devices", list_flash_devices(snapshot)},
           {"disks", list_disks(snapshot)}};
 }
 

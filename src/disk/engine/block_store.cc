@@ -244,6 +244,7 @@ class DiskStore final : public BlockStore {
     if (ring_) ring_->add_statistics(statistics);
     return statistics;
   }
+  void abandon_missing_rings() override { log_.abandon_missing_rings(); }
   void set_log_host_eligible(bool is_eligible) override {
     if (ring_) ring_->get_handle().is_eligible = is_eligible;
   }

@@ -61,6 +61,8 @@ class BlockStore : public BlockCatalog,
   bool is_relocated() const { return get_records().list_records().contains(kRelocatedKey); }
   bool has_unconfirmed_blocks() const { return is_salvaged() || is_relocated(); }
   void confirm_blocks() {
+    // A late replay can bring back a discarded write, which only a salvaged disk may have.
+    abandon_missing_rings();
     for (const std::string_view key : {kSalvagedKey, kRelocatedKey})
       get_records().erase_record(key);
   }

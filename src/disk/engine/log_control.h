@@ -1,12 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
 
 namespace evac {
 
 enum class RingState : uint8_t {
   none,
-  /// The ring is being read or formatted, or awaits the replay of its disks.
+  /// The ring is being read or formatted, or is lost and awaits the replay of its disks.
   starting,
   active,
   /// A request has failed or was late.
@@ -21,15 +24,16 @@ struct LogStatistics {
   uint64_t ring_written_bytes = 0;
   /// The open disks that are bound to it.
   uint32_t ring_stream_count = 0;
+  bool has_frames_of_closed_disk = false;
 
   /// These describe the store's own client writes since its opening.
   uint64_t dirty_block_count = 0;
   uint64_t logged_write_count = 0;
   uint64_t direct_write_count = 0;
   uint32_t binding_count = 0;
-  /// The opening has made the store salvaged, because a ring was lost.
-  bool has_lost_log = false;
-  /// The host of such a ring has opened since, and the store's next opening replays the ring.
+  /// The store is salvaged, because it has opened without the rings of these hosts.
+  std::vector<Uuid> missing_hosts;
+  /// One of them has opened since, and the store's next opening replays that ring.
   bool has_late_ring = false;
 };
 
@@ -41,6 +45,8 @@ class LogControl {
   virtual LogStatistics get_log_statistics() const = 0;
   /// While it is false, no disk binds to this store's ring, and the bound ones leave it.
   virtual void set_log_host_eligible(bool is_eligible) = 0;
+  /// Gives up the frames in the rings of LogStatistics::missing_hosts, like a put of a record.
+  virtual void abandon_missing_rings() = 0;
 };
 
 }  // namespace evac

@@ -1,5 +1,7 @@
 #include "server/disks/absence_recheck.h"
 
+#include "disk/engine/log/write_log.h"
+
 namespace evac {
 namespace {
 
@@ -16,9 +18,13 @@ Task<bool> recheck_absent_disk(ServerContext& context, DiskSpecification specifi
     return record.path != specification.path || context.survey.has_found_disk(record.uuid);
   });
   specification.size_bytes = 0;
+  const auto has_missing_ring = [&](const DiskRecord& record) {
+    return context.write_log != nullptr && context.write_log->is_host_missing(record.uuid);
+  };
   for (const TimePoint deadline = get_now() + kAppearanceTimeout; !records.empty();) {
     const auto device = co_await context.open_device(specification);
-    if (device || device.error().code != ErrorCode::not_found || get_now() >= deadline) break;
+    if (device || device.error().code != ErrorCode::not_found) break;
+    if (get_now() >= deadline && std::ranges::none_of(records, has_missing_ring)) break;
     co_await sleep_for(kFirstDelay);
   }
   for (Duration delay = kFirstDelay; !records.empty() && delay < kMaximumDelay; delay *= 2) {

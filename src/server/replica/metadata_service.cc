@@ -35,11 +35,20 @@ Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageR
     co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks",
                          request.header.disk);
   }
-  if (disk->store->get_log_statistics().has_late_ring) {
+  const LogStatistics log = disk->store->get_log_statistics();
+  if (log.has_late_ring) {
     co_return make_error(ErrorCode::conflict,
-                         "{} has not replayed a write log whose device appeared after the disk had "
-                         "opened; restart its server first, which replays the log",
-                         request.header.disk);
+                         "{} is about to replay a write log whose device has appeared; repeat the "
+                         "command afterwards",
+                         disk->id);
+  }
+  if (!log.missing_hosts.empty() && !request.is_forced) {
+    co_return make_error(
+        ErrorCode::conflict,
+        "{} has not replayed its write log, whose device is missing; `evac status` names it. "
+        "Return the device. If it is destroyed, pass --force, which gives up the writes of the "
+        "last seconds before the crash, also acknowledged ones, where no other copy has them",
+        disk->id);
   }
   log_message(LogLevel::warning, "accepting salvaged blocks as current: disk={}",
               request.header.disk);

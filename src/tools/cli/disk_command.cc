@@ -172,26 +172,28 @@ Result<void> wait_for_disks(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
-/// Sends a `Request` to the shard of each disk.
+/// Sends `request` to the shard of each disk.
 template <typename Request>
-Result<void> call_disk_shards(ClusterSession& session, const DiskOptions& options) {
+Result<void> call_disk_shards(ClusterSession& session, const DiskOptions& options,
+                              Request request) {
   for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.ids))) {
-    EVAC_TRY(
-        session.get_loop().run(session.call_shard(disk.record.address, Request{{disk.record.id}})));
+    request.header.disk = disk.record.id;
+    EVAC_TRY(session.get_loop().run(session.call_shard(disk.record.address, request)));
   }
   return {};
 }
 
 Result<void> accept_salvage(Invocation& invocation, ClusterSession& session,
                             const DiskOptions& options) {
-  EVAC_TRY(call_disk_shards<AcceptSalvageRequest>(session, options));
+  EVAC_TRY(
+      call_disk_shards(session, options, AcceptSalvageRequest{.is_forced = options.is_forced}));
   print_change(invocation, "Salvaged blocks accepted", options.ids);
   return {};
 }
 
 Result<void> accept_block_loss(Invocation& invocation, ClusterSession& session,
                                const DiskOptions& options) {
-  EVAC_TRY(call_disk_shards<AcceptBlockLossRequest>(session, options));
+  EVAC_TRY(call_disk_shards(session, options, AcceptBlockLossRequest{}));
   print_change(invocation, "Retained blocks given up", options.ids);
   return {};
 }
@@ -308,7 +310,9 @@ void register_disk_commands(Command root) {
       .add_flag("--force", "Even if an extent has no running copy, or one on another offline disk",
                 options->is_forced);
   add_list_command("accept-salvage", "Serve salvaged blocks that no other copy can confirm",
-                   "evac disk accept-salvage disk-1", accept_salvage);
+                   "evac disk accept-salvage disk-1", accept_salvage)
+      .add_flag("--force", "Also give up the acknowledged writes in a missing write log",
+                options->is_forced);
   add_list_command("accept-loss", "Give up the unreadable last copies that block a drain or repair",
                    "evac disk accept-loss disk-1", accept_block_loss);
   group

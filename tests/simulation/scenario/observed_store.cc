@@ -69,6 +69,7 @@ class ObservedStore final : public BlockStore {
     inner_->set_commit_observer(std::move(observer));
   }
   LogStatistics get_log_statistics() const override { return inner_->get_log_statistics(); }
+  void abandon_missing_rings() override { inner_->abandon_missing_rings(); }
   void set_log_host_eligible(bool is_eligible) override {
     inner_->set_log_host_eligible(is_eligible);
   }

@@ -48,8 +48,7 @@ void add_write_log(Simulator& simulator, ClusterLayout& layout) {
                       .idle_timeout = draw_option<Duration>(simulator, {3s, 1min, 1min}),
                       .destaging_interval = draw_option<Duration>(simulator, {200ms, 2s, 2s}),
                       .maximum_frame_count = draw_option<size_t>(simulator, {8, 1024}),
-                      .stall_penalty = 2s,
-                      .replay_timeout = 1h};
+                      .stall_penalty = 2s};
 }
 
 NetworkConditions draw_network_conditions(Simulator& simulator) {

@@ -13,12 +13,12 @@ constexpr size_t kWorkersPerDisk = 3;
 /// result against the contract of BlockStore.
 class CrashRun {
  public:
-  CrashRun(uint64_t seed, bool has_flash) : server_(has_flash ? 2 : 3, has_flash, seed) {
-    server_.options.uses_hard_disks = !has_flash || seed % 2 == 0;
+  CrashRun(uint64_t seed, bool has_flash)
+      : server_(has_flash ? 2 : 3, has_flash, seed), has_only_flash_(has_flash && seed % 2 != 0) {
+    server_.options.uses_hard_disks = !has_only_flash_;
     server_.options.host_replacement_interval = 3s;
     server_.options.binding_lead_time = 1s;
     server_.options.stall_penalty = 1s;
-    server_.options.replay_timeout = 1h;
     server_.options.destaging_interval = seed % 3 == 0 ? 200ms : 2s;
     server_.maximum_latency = seed % 4 == 1 ? 100us : 15ms;
     models_.resize(has_flash ? 2 : 3);
@@ -73,7 +73,21 @@ class CrashRun {
       server_.start_restart();
       server_.runtime.run_for(from_seconds(get_random().draw_fraction()));
     }
+    while (has_only_flash_ && get_random().draw_bool(0.4))
+      run_without_disk(get_random().draw_below(2));
     server_.restart();
+  }
+
+  /// The flash ring has to keep the frames of the absent disk while the other one writes.
+  void run_without_disk(size_t disk_index) {
+    server_.disks[disk_index].is_absent = true;
+    server_.restart();
+    server_.disks[disk_index].is_absent = false;
+    check_recovered_disk(1 - disk_index);
+    TaskScope tasks;
+    for (size_t count = 0; count < kWorkersPerDisk; ++count)
+      tasks.spawn(run_operations(1 - disk_index));
+    server_.runtime.run_for(from_seconds(4 * get_random().draw_fraction()));
   }
 
   Task<void> inject_faults() {
@@ -218,6 +232,7 @@ class CrashRun {
   }
 
   LoggedServer server_;
+  const bool has_only_flash_;
   std::vector<DiskModel> models_;
   uint64_t counter_ = 0;
   /// For each version with data, the version under which that data was first written.

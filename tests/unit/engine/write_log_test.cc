@@ -27,6 +27,15 @@ class WriteLogTest : public testing::Test, public LoggedServer {
     ASSERT_EQ(get_statistics(disk_index).logged_write_count, count + 1);
   }
 
+  /// Logs writes of the other disk until the ring has wrapped around several times.
+  void write_laps() {
+    bind_disk(1);
+    for (int count = 0; count < 200; ++count) {
+      log_write(make_data_block(count % 8, ++binding_counter), 1);
+      runtime.run_for(100ms);
+    }
+  }
+
   /// Returns the offset of the frame that lies `distance` frames before the last one.
   uint64_t get_frame_offset(size_t distance) {
     return std::next(list_frames(disks[kFlash]).rbegin(), static_cast<ptrdiff_t>(distance))
@@ -101,6 +110,11 @@ TEST_F(WriteLogTest, TornFrameLeavesPreviousVersion) {
   disks[kFlash].intercept_request = {};
   ASSERT_EQ(list_frames(disks[kFlash]).rbegin()->second.second.identity->version.minor, 5);
   damage_flash({get_frame_offset(0) + kPageSize});
+  // The ring continues behind the torn frame before the disk has replayed it.
+  disks[0].is_absent = true;
+  restart();
+  bind_disk(1);
+  disks[0].is_absent = false;
   restart();
   expect_block(0, 4);
 }
@@ -131,10 +145,11 @@ TEST_F(WriteLogTest, LostFlashMakesOnlyBoundDisksSalvagedAndKeepsDestagedBlocks)
   log_write(make_data_block(0, 5));
   runtime.run_for(3s);
   log_write(make_data_block(0, 6));
+  const Uuid flash_uuid = disks[kFlash].store->get_uuid();
   disks[kFlash].is_absent = true;
   restart();
   EXPECT_TRUE(get_store().is_salvaged());
-  EXPECT_TRUE(get_statistics(0).has_lost_log);
+  EXPECT_EQ(get_statistics(0).missing_hosts, std::vector{flash_uuid});
   EXPECT_EQ(get_info(0).version.minor, 5);
   EXPECT_FALSE(disks[1].store->is_salvaged());
 }
@@ -149,7 +164,7 @@ TEST_F(WriteLogTest, LateFlashIsReplayedAtNextOpeningUnlessItsExtentWasDropped) 
     if (is_dropped) get_store().drop_extent(make_extent(0));
     disks[kFlash].is_absent = false;
     runtime.run(open_disk(disks[kFlash]));
-    runtime.run_for(2 * options.replay_timeout);
+    runtime.run_for(10min);
     restart();
     EXPECT_EQ(get_info(0).version.minor, is_dropped ? 0 : 5);
   }
@@ -247,38 +262,76 @@ TEST_F(WriteLogTest, ReportsLateRingUntilItIsReplayed) {
   EXPECT_FALSE(get_statistics(0).has_late_ring);
   disks[kFlash].is_absent = false;
   runtime.run(open_disk(disks[kFlash]));
+  runtime.run_for(1s);
   EXPECT_TRUE(get_statistics(0).has_late_ring);
   EXPECT_FALSE(get_statistics(1).has_late_ring);
   restart();
   EXPECT_FALSE(get_statistics(0).has_late_ring);
 }
 
-TEST_F(WriteLogTest, LateFlashIsReplayedWithoutRestart) {
+TEST_F(WriteLogTest, LateFlashIsReplayedAtReopeningInTheSameProcess) {
   log_write(make_data_block(0, 5));
   disks[kFlash].is_absent = true;
   restart();
   runtime.run(open_disk(disks[kFlash]));
-  runtime.run_for(2 * options.replay_timeout);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(get_info(0).version.minor, 5));
+  write_laps();
+  disks[0].store.reset();
+  runtime.run(open_disk(disks[0]));
+  EXPECT_EQ(get_info(0).version.minor, 5);
+  EXPECT_TRUE(get_statistics(0).missing_hosts.empty());
+}
+
+TEST_F(WriteLogTest, ConfirmationOfBlocksEndsLateReplayAtomically) {
+  log_write(make_data_block(0, 5));
+  disks[kFlash].is_absent = true;
+  restart();
+  get_store().confirm_blocks();
+  ASSERT_TRUE(runtime.run(get_store().get_records().commit_records()));
+  disks[kFlash].is_absent = false;
+  restart();
+  EXPECT_EQ(get_info(0).version, Version{});
 }
 
 TEST_F(WriteLogTest, RingWithFramesOfAbsentDiskServesOtherDisks) {
   log_write(make_data_block(0, 5));
+  log_write(make_zero_block(kExtentBlocks - 1, 1000));
+  log_write(make_data_block(1, 6));
+  damage_flash({get_frame_offset(1) + kPageSize});
+  disks[0].is_absent = true;
+  for (int count = 0; count < 2; ++count) {
+    restart();
+    write_laps();
+    EXPECT_TRUE(get_statistics(kFlash).has_frames_of_closed_disk);
+  }
+  disks[0].is_absent = false;
+  restart();
+  expect_block(0, 5);
+  EXPECT_EQ(get_info(kExtentBlocks - 1).state, BlockState::zero);
+  EXPECT_EQ(get_info(1).version.minor, 6);
+  EXPECT_EQ(read(0, 1).error().code, ErrorCode::corrupt);
+}
+
+TEST_F(WriteLogTest, LostRingKeepsFramesOfAbsentDisk) {
+  log_write(make_data_block(0, 5));
+  log_write(make_data_block(1, 6));
+  log_write(make_data_block(2, 7));
+  damage_flash({get_frame_offset(2), get_frame_offset(3)});
   disks[0].is_absent = true;
   restart();
-  runtime.run_for(3 * options.replay_timeout);
-  for (uint64_t counter = 1; counter < 10; ++counter) {
-    ASSERT_TRUE(write(1, make_data_block(0, counter)));
-    runtime.run_for(3s);
-  }
-  EXPECT_KNOWN_FAILURE(EXPECT_GT(get_statistics(1).logged_write_count, 0));
+  runtime.run_for(15min);
+  disks[0].is_absent = false;
+  restart();
+  EXPECT_TRUE(get_store().is_salvaged());
+  EXPECT_EQ(get_info(0).version.minor, 5);
+  EXPECT_EQ(get_info(2).version.minor, 7);
+  bind_disk(0);
 }
 
 TEST_F(WriteLogTest, RingKeepsFramesOfAbsentDiskAcrossRestarts) {
   log_write(make_data_block(0, 5));
   disks[0].is_absent = true;
   restart();
-  runtime.run_for(3 * options.replay_timeout);
+  runtime.run_for(15min);
   disks[0].is_absent = false;
   restart();
   expect_block(0, 5);
@@ -330,7 +383,7 @@ TEST_F(WriteLogTest, DeadOrHungFlashLosesNothing) {
     expect_block(index, 6);
     disks[kFlash].is_absent = false;
     restart();
-    runtime.run_for(options.replay_timeout);
+    runtime.run_for(5min);
   }
 }
 
@@ -340,11 +393,10 @@ TEST_F(WriteLogTest, HungDiskNeitherPinsRingNorLosesItsFrames) {
   log_write(make_data_block(0, 5));
   for (uint64_t counter = 1; counter < 1000; ++counter) {
     const TimePoint start_time = get_now();
-    ASSERT_TRUE(write(1, make_data_block(counter % 8, counter)));
+    log_write(make_data_block(counter % 8, counter), 1);
     ASSERT_LT(get_now() - start_time, 200ms);
     runtime.run_for(20ms);
   }
-  EXPECT_GT(get_statistics(1).logged_write_count, 800);
   restart();
   expect_block(0, 5);
 }

@@ -11,6 +11,7 @@ const HIGH_RISK = 0.5;
 const DENSE_DISK_COUNT = 600;
 const MAXIMUM_LABELLED_DISK_COUNT = 50;
 const MAXIMUM_DRAIN_ROWS = 200;
+const MAXIMUM_FLASH_ROWS = 200;
 const LATENCY_FIELDS = {read: 'read_p99_seconds', write: 'write_p99_seconds'};
 const CATEGORY_LABELS = {
   low: 'low risk',
@@ -243,6 +244,23 @@ function renderPullableDisks(disks) {
     disk.slot && `slot ${disk.slot}`, disk.serial, createAdvice(disk.pull_steps))));
 }
 
+// Lists the devices that take no writes first, and then the most worn ones.
+function renderFlashDevices(devices) {
+  const isActive = (device) => device.state === 'active';
+  const shown = [...devices]
+    .sort((first, second) => isActive(first) - isActive(second) || second.wear_percent - first.wear_percent)
+    .slice(0, MAXIMUM_FLASH_ROWS);
+  findElement('#flash').hidden = devices.length === 0;
+  findElement('#flash .muted').textContent =
+    `${formatCount(devices.filter(isActive).length)} of ${formatCount(devices.length)} active` +
+    (shown.length < devices.length ? `; the first ${shown.length} are shown` : '');
+  renderIfChanged('#flash tbody', shown, () => shown.map((device) => createRow(
+    device.id, device.server,
+    createElement('span', `badge ${isActive(device) ? 'ok' : device.state}`, device.condition),
+    device.wear_percent === null ? 'unknown' : `${device.wear_percent}%`,
+    `${formatSize(device.log_used_bytes)} of ${formatSize(device.log_bytes)}`, device.serial || '')));
+}
+
 // Returns [key, items] pairs in the natural order of the keys.
 function groupByField(items, field) {
   const groups = new Map();
@@ -461,6 +479,7 @@ function renderOverview(latestOverview) {
   renderChart(overview);
   renderVolumes(overview);
   renderPullableDisks(overview.pullable_disks);
+  renderFlashDevices(overview.flash_devices);
   renderIfChanged('#events', overview.events, (events) => createEventRows(events, true));
 }
 

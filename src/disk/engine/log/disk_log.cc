@@ -42,7 +42,6 @@ Task<Result<void>> DiskLog::replay_frames() {
   if (!metadata_.get_log_state().position.bindings.empty()) {
     ReplayedFrames replayed = co_await fetch_logged_frames(metadata_.get_log_state(), log_);
     opening_positions_ = std::move(replayed.positions);
-    statistics_.has_lost_log = replayed.has_lost_ring;
     if (replayed.has_lost_ring) {
       EVAC_CO_TRY(metadata_.get_records().put_record(std::string(kSalvagedKey), ""));
     }
@@ -57,7 +56,6 @@ Task<Result<void>> DiskLog::replay_frames() {
           metadata_.get_journal().has_failed() ? ErrorCode::io_error : ErrorCode::unavailable,
           "cannot replay the write log: {}", result.error().message);
     }
-    if (bindings_.has_missing_ring()) tasks_.spawn(keep_missing_rings());
   }
   if (is_enabled_) {
     tasks_.spawn(run_bindings());
@@ -67,17 +65,11 @@ Task<Result<void>> DiskLog::replay_frames() {
   co_return {};
 }
 
-Task<void> DiskLog::keep_missing_rings() {
-  while (metadata_.get_records().list_records().contains(kSalvagedKey)) {
-    co_await sleep_for(kLogPollInterval);
-  }
-  bindings_.abandon_missing_rings();
-}
-
 LogStatistics DiskLog::get_statistics() const {
   LogStatistics statistics = statistics_;
   statistics.dirty_block_count = writes_.count_visible_frames();
   statistics.binding_count = static_cast<uint32_t>(bindings_.get_count());
+  statistics.missing_hosts = bindings_.list_missing_hosts();
   statistics.has_late_ring = bindings_.has_late_ring();
   return statistics;
 }

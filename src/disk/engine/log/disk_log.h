@@ -32,6 +32,8 @@ class DiskLog {
   /// Destages what the bound rings hold, and unbinds. Call it before any other member.
   Task<Result<void>> replay_frames();
 
+  void abandon_missing_rings() { bindings_.abandon_missing_rings(); }
+
   /// If false, the disk never has a frame.
   bool is_enabled() const { return is_enabled_; }
   const LoggedWrites& get_catalog() const { return writes_; }
@@ -89,8 +91,6 @@ class DiskLog {
                                          SpaceClass space_class);
   Task<Result<void>> wait_for_release(uint64_t end_number);
 
-  /// Lets the next opening replay a ring that was missing, until the disk's blocks are confirmed.
-  Task<void> keep_missing_rings();
   Task<void> run_bindings();
   Task<void> run_destaging();
   bool is_destaging_due() const;

@@ -13,6 +13,7 @@ inline constexpr size_t kMaximumRingStreams = 128;
 struct FrameIdentity {
   static constexpr size_t kPositionalFieldCount = 5;
 
+  /// 0 in FrameHeader::previous_identities for a torn frame that an opening has emptied.
   uint64_t stream = 0;
   /// Ascends over all streams of one disk.
   uint64_t number = 0;
@@ -34,7 +35,7 @@ struct FrameHeader {
   std::vector<uint64_t> streams;
   /// Of each frame of the previous request. Empty if that was a pure mark, which is one frame.
   std::vector<FrameIdentity> previous_identities;
-  /// Absent in a pure mark.
+  /// Absent in a pure mark, and in a torn frame that an opening has emptied.
   std::optional<FrameIdentity> identity;
   uint32_t data_checksum = 0;
   uint64_t data_hash = 0;

@@ -29,15 +29,26 @@ Task<Result<void>> LogBindings::end_replay(std::vector<LogBinding> missing) {
   std::ranges::transform(missing, std::back_inserter(streams), &LogBinding::stream);
   EVAC_CO_TRY(co_await metadata_.get_journal().commit(
       metadata_.append_log_position({std::move(missing), get_first_frame()})));
-  if (log_ != nullptr) log_->set_streams(layout_.uuid, std::move(streams));
+  if (log_ == nullptr) co_return {};
+  log_->set_streams(layout_.uuid, std::move(streams));
+  log_->set_missing_hosts(layout_.uuid, list_missing_hosts());
   co_return {};
 }
 
+std::vector<Uuid> LogBindings::list_missing_hosts() const {
+  std::vector<Uuid> hosts;
+  if (!has_missing_ring_) return hosts;
+  for (const LogBinding& binding : metadata_.get_log_state().position.bindings) {
+    if (std::ranges::count(hosts, binding.host) == 0) hosts.push_back(binding.host);
+  }
+  return hosts;
+}
+
 bool LogBindings::has_late_ring() const {
-  return has_missing_ring_ && log_ != nullptr &&
-         std::ranges::any_of(
-             metadata_.get_log_state().position.bindings,
-             [&](const LogBinding& binding) { return log_->find_ring(binding.host) != nullptr; });
+  return log_ != nullptr && std::ranges::any_of(list_missing_hosts(), [&](Uuid host) {
+           const std::shared_ptr<RingHandle> ring = log_->find_ring(host);
+           return ring && ring->is_scanned;
+         });
 }
 
 void LogBindings::abandon_missing_rings() {
@@ -45,6 +56,7 @@ void LogBindings::abandon_missing_rings() {
   append_position(get_first_frame());
   metadata_.get_journal().request_commit();
   publish_streams();
+  if (log_ != nullptr) log_->set_missing_hosts(layout_.uuid, {});
 }
 
 LogBindings::Binding* LogBindings::find_binding(uint64_t stream) {

@@ -43,7 +43,8 @@ class LogBindings {
   /// Commits a position with only `missing`, and keeps those streams needed.
   Task<Result<void>> end_replay(std::vector<LogBinding> missing);
   bool has_missing_ring() const { return has_missing_ring_; }
-  /// True if the host of a missing ring is open now.
+  std::vector<Uuid> list_missing_hosts() const;
+  /// True if another opening could fetch a missing ring now.
   bool has_late_ring() const;
   /// Appends a position without the missing rings, so that no opening replays them.
   void abandon_missing_rings();

@@ -7,6 +7,8 @@ namespace evac::store {
 namespace {
 
 constexpr Duration kRingPollInterval = 20ms;
+/// Bounds one attempt while no timeout runs.
+constexpr Duration kFetchTimeout = 5min;
 
 /// Returns nothing if the ring does not appear.
 Task<std::optional<RecoveredStream>> fetch_stream(LogBinding binding, WriteLog& log,
@@ -14,8 +16,7 @@ Task<std::optional<RecoveredStream>> fetch_stream(LogBinding binding, WriteLog& 
   for (;; co_await sleep_for(kRingPollInterval)) {
     const std::optional<Duration> timeout = log.get_options().get_ring_timeout(binding.host);
     if (!timeout) start_time = get_now();
-    const Duration remaining_time =
-        timeout ? start_time + *timeout - get_now() : log.get_options().replay_timeout;
+    const Duration remaining_time = timeout ? start_time + *timeout - get_now() : kFetchTimeout;
     if (const std::shared_ptr<RingHandle> ring = log.find_ring(binding.host)) {
       Result<RecoveredStream> stream = co_await run_with_timeout(
           std::max(remaining_time, log.get_options().full_timeout),

@@ -19,6 +19,16 @@ constexpr Duration kRingLingerTime = 8ms;
 constexpr size_t kYieldBudget = 8;
 constexpr int64_t kRestTimeFactor = 10;
 
+FrameIdentity make_identity(uint64_t stream, const LoggedBlock& logged) {
+  const Block& block = logged.block;
+  return {stream,
+          logged.number,
+          {logged.extent, block.index},
+          block.version,
+          block.data.empty() && !logged.is_damaged,
+          block.layer};
+}
+
 }  // namespace
 
 std::optional<SlotRange> plan_ring(const Layout& layout, const SlotAllocator& allocator,
@@ -64,10 +74,13 @@ void LogRing::add_statistics(LogStatistics& statistics) const {
   statistics.ring_bytes = size_ * kSlotSize;
   statistics.ring_used_bytes = (size_ - get_free_count()) * kSlotSize;
   statistics.ring_written_bytes = written_bytes_;
-  const auto is_used = [&](const auto& stream) { return log_.is_stream_used(stream.first); };
-  statistics.ring_stream_count = static_cast<uint32_t>(
-      std::ranges::count_if(streams_, is_used) +
-      (recovered_streams_ ? std::ranges::count_if(*recovered_streams_, is_used) : 0));
+  for (const auto& [stream, entries] : streams_) {
+    if (log_.is_stream_used(stream)) {
+      ++statistics.ring_stream_count;
+    } else if (!entries.empty() && log_.is_stream_needed(stream)) {
+      statistics.has_frames_of_closed_disk = true;
+    }
+  }
 }
 
 void LogRing::open_stream(uint64_t stream, Promise<void> promise) {
@@ -83,7 +96,9 @@ void LogRing::append_blocks(uint64_t stream, std::vector<LoggedBlock> blocks,
   if (state_ != RingState::active || entries == streams_.end()) return;
   for (LoggedBlock& logged : blocks) {
     queue_.push_back({{stream, logged.number}, get_now()});
-    entries->second[logged.number].logged = std::move(logged);
+    Entry& entry = entries->second[logged.number];
+    entry.logged = std::move(logged);
+    entry.arrival_time = get_now();
   }
   queue_.back().promise = std::move(promise);
   changed_.notify_all();
@@ -102,12 +117,10 @@ void LogRing::release_frames(uint64_t stream, uint64_t end_number) {
 
 void LogRing::fetch_stream(uint64_t stream, Promise<RecoveredStream> promise) {
   const auto reply = [](LogRing& ring, uint64_t id, Promise<RecoveredStream> result) -> Task<void> {
-    while (!ring.recovered_streams_) co_await ring.scanned_.wait();
-    const auto recovered = ring.recovered_streams_->find(id);
-    if (recovered != ring.recovered_streams_->end()) co_return result.set_result(recovered->second);
+    while (!ring.handle_->is_scanned) co_await ring.scanned_.wait();
     const auto entries = ring.streams_.find(id);
-    RecoveredStream contents{.is_lost = entries == ring.streams_.end()};
-    if (!contents.is_lost) {
+    RecoveredStream contents{.is_lost = ring.is_lost_ || entries == ring.streams_.end()};
+    if (entries != ring.streams_.end()) {
       for (const auto& [number, entry] : entries->second) contents.blocks.push_back(entry.logged);
     }
     result.set_result(std::move(contents));
@@ -116,62 +129,106 @@ void LogRing::fetch_stream(uint64_t stream, Promise<RecoveredStream> promise) {
 }
 
 Task<void> LogRing::run_ring(bool is_new) {
-  const std::vector<bool> has_valid_header = co_await recover_ring(is_new);
-  {
-    // The repair of headers would hide damage from a stream that is still listed.
-    IoStream stream(scheduler_, IoPriority::repair, IoKind::write);
-    co_await stream.acquire();
-    co_await write_request(stream, start_request());
-  }
-  co_await format_frames(has_valid_header);
+  RingContents contents = co_await read_contents(is_new);
+  restore_frames(contents);
+  handle_->is_scanned = true;
+  scanned_.notify_all();
+  const bool can_resume = contents.last_header.sequence > 0 && !is_lost_;
+  co_await (can_resume ? resume_ring(std::move(contents)) : restart_ring(std::move(contents)));
   state_ = RingState::active;
   handle_->is_available = true;
   tasks_.spawn(run_monitor());
   co_await run_requests();
 }
 
-Task<std::vector<bool>> LogRing::recover_ring(bool is_new) {
-  RingContents contents{.has_valid_header = std::vector<bool>(size_)};
-  while (!is_new && !scheduler_.get_device().is_dead()) {
+Task<RingContents> LogRing::read_contents(bool is_new) {
+  for (; !is_new && !scheduler_.get_device().is_dead(); co_await sleep_for(kRingRetryInterval)) {
     if (Result<RingContents> scanned = co_await scan_ring(layout_, scheduler_)) {
-      contents = std::move(*scanned);
-      break;
-    }
-    co_await sleep_for(kRingRetryInterval);
-  }
-  recovered_streams_ = std::move(contents.streams);
-  scanned_.notify_all();
-  for (TimePoint start_time = get_now(); get_now() < start_time + options_.replay_timeout;
-       co_await sleep_for(kRingMonitorInterval)) {
-    erase_unneeded_streams();
-    if (recovered_streams_->empty()) break;
-    // The frames of an absent disk can be the only copies of acknowledged writes.
-    const auto is_awaited = [&](const auto& stream) {
-      return !stream.second.blocks.empty() || log_.is_stream_used(stream.first);
-    };
-    if (!options_.get_ring_timeout(layout_.uuid) ||
-        std::ranges::any_of(*recovered_streams_, is_awaited)) {
-      start_time = get_now();
+      co_return std::move(*scanned);
     }
   }
+  co_return RingContents{.has_valid_header = std::vector<bool>(size_)};
+}
+
+void LogRing::restore_frames(const RingContents& contents) {
+  const FrameHeader& last = contents.last_header;
+  is_lost_ = contents.is_lost;
+  next_sequence_ = last.request_end;
+  previous_.start = last.request_start;
+  if (const uint64_t count = last.request_end - last.request_start; last.identity || count > 1) {
+    previous_.identities.resize(count);
+  }
+  for (const uint64_t stream : last.streams) streams_[stream];
+  for (const auto& [sequence, stream, logged] : contents.frames) {
+    const auto [position, is_first] = streams_[stream].try_emplace(logged.number, logged);
+    Entry& entry = position->second;
+    if (!logged.is_damaged) entry.logged = logged;
+    const bool is_marked = sequence < last.request_start;
+    if (!is_marked)
+      previous_.identities[sequence - last.request_start] = make_identity(stream, logged);
+    if (!is_first && !is_marked) continue;
+    pins_.erase(std::exchange(entry.sequence, sequence));
+    pins_[sequence] = {stream, logged.number};
+  }
+}
+
+Task<void> LogRing::resume_ring(RingContents contents) {
+  contents.frames.clear();
+  // The mark would make a torn frame count as damaged, even if a power loss garbles that mark.
+  // These writes are sequential, so the request always keeps a valid header.
+  FrameHeader empty_frame = contents.last_header;
+  empty_frame.identity.reset();
+  for (const uint64_t sequence : contents.torn_sequences) {
+    empty_frame.sequence = sequence;
+    IoStream stream(scheduler_, IoPriority::repair, IoKind::write);
+    co_await stream.acquire();
+    co_await write_pages(stream, sequence, {build_frame_header(layout_.uuid, empty_frame)});
+    contents.has_valid_header[sequence % size_] = true;
+  }
+  // An invalid header at the end can be the last request's mark, so only another mark replaces it.
+  const bool needs_mark = !previous_.identities.empty();
+  if (needs_mark) contents.has_valid_header[next_sequence_ % size_] = true;
+  // A power loss can garble the mark, and an invalid header after it would then lose the ring.
+  co_await format_frames(contents.has_valid_header);
+  if (needs_mark) co_await write_mark();
+}
+
+Task<void> LogRing::restart_ring(RingContents contents) {
+  // The frames of an absent disk can be the only copies of acknowledged writes.
+  for (erase_unneeded_streams(); has_frames(); erase_unneeded_streams()) {
+    co_await sleep_for(kRingMonitorInterval);
+  }
+  streams_.clear();
+  is_lost_ = false;
+  previous_ = {};
   // Every header that the scan can have missed is old from here on.
-  next_sequence_ = (contents.last_sequence / size_ + 2) * size_;
-  co_return std::move(contents.has_valid_header);
+  next_sequence_ = (contents.last_header.sequence / size_ + 2) * size_;
+  // The repair of headers would hide damage from a stream that is still listed.
+  co_await write_mark();
+  contents.has_valid_header[0] = true;
+  co_await format_frames(contents.has_valid_header);
+}
+
+Task<void> LogRing::write_mark() {
+  IoStream stream(scheduler_, IoPriority::repair, IoKind::write);
+  co_await stream.acquire();
+  co_await write_request(stream, start_request());
 }
 
 Task<void> LogRing::format_frames(const std::vector<bool>& has_valid_header) {
   const Buffer header = build_frame_header(layout_.uuid, {});
-  for (bool is_durable = false; !is_durable;) {
+  for (bool is_durable = std::ranges::count(has_valid_header, false) == 0; !is_durable;) {
     IoStream stream(scheduler_, IoPriority::repair, IoKind::write);
     const uint64_t cache_epoch = scheduler_.get_cache_epoch();
-    // Position 0 has the new mark.
-    for (uint64_t position = 1; position < size_;) {
+    for (uint64_t position = 0; position < size_;) {
       if (has_valid_header[position]) {
         ++position;
         continue;
       }
       co_await stream.acquire();
-      const uint64_t count = std::min<uint64_t>(stream.get_chunk_slots(), size_ - position);
+      const uint64_t limit = std::min<uint64_t>(stream.get_chunk_slots(), size_ - position);
+      uint64_t count = 1;
+      while (count < limit && !has_valid_header[position + count]) ++count;
       std::vector<Buffer> pages;
       while (pages.size() < 2 * count) pages.insert(pages.end(), {header, get_zero_block()});
       if (co_await stream.write_volatile(get_frame_offset(layout_, position), std::move(pages))) {
@@ -239,12 +296,16 @@ void LogRing::publish_fill_level() {
   handle_->is_full = get_free_count() <= spare_count_ + spare_count_ / 2;
 }
 
-bool LogRing::can_relocate() const {
-  return !previous_.is_relocation && get_free_count() >= 2 && get_free_count() <= spare_count_ &&
-         pins_.size() + 2 * spare_count_ <= size_;
+bool LogRing::can_relocate() {
+  const uint64_t free_count = get_free_count();
+  if (previous_.is_relocation || free_count < 2 || free_count > size_ / 2) return false;
+  if (free_count <= spare_count_) return pins_.size() + 2 * spare_count_ <= size_;
+  // A ring that is over half full makes all its disks destage at once.
+  return pins_.size() <= size_ / 4 &&
+         find_entry(pins_.begin()->second)->arrival_time < get_now() - options_.maximum_frame_age;
 }
 
-bool LogRing::has_work() const {
+bool LogRing::has_work() {
   return !previous_.identities.empty() ||
          (!queue_.empty() && (get_free_count() > spare_count_ || can_relocate())) ||
          (!listing_promises_.empty() && get_free_count() > spare_count_ / 2);
@@ -266,7 +327,7 @@ std::vector<Buffer> LogRing::start_request() {
         sequence + size_ / 2 > next_sequence_) {
       break;
     }
-    add_frame(id, *find_entry(id));
+    current_.identities.push_back(make_identity(id.stream, find_entry(id)->logged));
   }
   for (; !queue_.empty() && current_.identities.size() < limit &&
          free_count - current_.identities.size() > spare_count_;
@@ -276,7 +337,7 @@ std::vector<Buffer> LogRing::start_request() {
     if (entry == nullptr) continue;
     entry->sequence = next_sequence_ + current_.identities.size();
     pins_[entry->sequence] = queue_.front().id;
-    add_frame(queue_.front().id, *entry);
+    current_.identities.push_back(make_identity(queue_.front().id.stream, entry->logged));
     current_.promises.push_back(std::move(queue_.front().promise));
   }
   next_sequence_ += std::max<size_t>(current_.identities.size(), 1);
@@ -293,7 +354,8 @@ std::vector<Buffer> LogRing::start_request() {
       header.identity = identity;
       header.data_checksum = block.checksum;
       header.data_hash = block.hash;
-      data = block.data;
+      // The copy of a damaged frame has zeros, whose checksum is not 0.
+      data = block.data.empty() && !identity.is_zero ? get_zero_block() : block.data;
     }
     pages.push_back(build_frame_header(layout_.uuid, header));
     // On a hard disk, the next request must start where this one ends.
@@ -304,18 +366,13 @@ std::vector<Buffer> LogRing::start_request() {
   return pages;
 }
 
-void LogRing::add_frame(FrameId id, const Entry& entry) {
-  const Block& block = entry.logged.block;
-  current_.identities.push_back({id.stream,
-                                 id.number,
-                                 {entry.logged.extent, block.index},
-                                 block.version,
-                                 block.data.empty(),
-                                 block.layer});
+Task<void> LogRing::write_request(IoStream& stream, std::vector<Buffer> pages) {
+  co_await write_pages(stream, current_.start, std::move(pages));
+  complete_request();
 }
 
-Task<void> LogRing::write_request(IoStream& stream, std::vector<Buffer> pages) {
-  const uint64_t offset = get_frame_offset(layout_, current_.start);
+Task<void> LogRing::write_pages(IoStream& stream, uint64_t sequence, std::vector<Buffer> pages) {
+  const uint64_t offset = get_frame_offset(layout_, sequence);
   for (uint32_t attempt = 1; !co_await stream.write(offset, pages); ++attempt) {
     stream.release();
     if (scheduler_.get_device().is_dead()) co_await sleep_until(TimePoint::max());
@@ -323,7 +380,6 @@ Task<void> LogRing::write_request(IoStream& stream, std::vector<Buffer> pages) {
     co_await stream.acquire();
   }
   written_bytes_ += get_total_size(pages);
-  complete_request();
 }
 
 void LogRing::complete_request() {
@@ -343,10 +399,8 @@ void LogRing::complete_request() {
 }
 
 void LogRing::erase_unneeded_streams() {
-  const auto is_unneeded = [&](const auto& stream) { return !log_.is_stream_needed(stream.first); };
-  std::erase_if(recovered_streams_.value(), is_unneeded);
   std::erase_if(streams_, [&](const auto& stream) {
-    if (!is_unneeded(stream)) return false;
+    if (log_.is_stream_needed(stream.first)) return false;
     for (const auto& [number, entry] : stream.second) pins_.erase(entry.sequence);
     return true;
   });

@@ -17,8 +17,8 @@ std::optional<SlotRange> plan_ring(const Layout& layout, const SlotAllocator& al
 ///
 /// - A request starts when the previous one is durable, and so is the mark of that one.
 /// - A frame is overwritten only after its disk has released it, or its copy has been marked.
-/// - After an opening, nothing is written until the listed streams are not needed. Only one without
-///   frames times out.
+/// - An opening continues the ring with its retained frames, so no disk has to replay them first.
+///   A lost ring stays unchanged while a disk needs one of its frames, and then starts anew.
 class LogRing {
  public:
   /// `is_new` skips the scan of a ring that was never written.
@@ -43,6 +43,8 @@ class LogRing {
     LoggedBlock logged;
     /// 0 until the frame is sent.
     uint64_t sequence = 0;
+    /// The minimum for a frame that the opening has found.
+    TimePoint arrival_time = TimePoint::min();
   };
   /// The entries by frame number.
   using Stream = std::map<uint64_t, Entry>;
@@ -67,27 +69,32 @@ class LogRing {
   };
 
   Task<void> run_ring(bool is_new);
-  /// Returns which positions have a valid header.
-  Task<std::vector<bool>> recover_ring(bool is_new);
+  Task<RingContents> read_contents(bool is_new);
+  /// Enters the streams and frames of `contents`, as if they had just been appended.
+  void restore_frames(const RingContents& contents);
+  Task<void> resume_ring(RingContents contents);
+  Task<void> restart_ring(RingContents contents);
+  Task<void> write_mark();
   Task<void> format_frames(const std::vector<bool>& has_valid_header);
   Task<void> run_requests();
   Task<void> run_monitor();
 
   Entry* find_entry(FrameId id);
+  bool has_frames() const { return !pins_.empty(); }
   uint64_t get_first_retained() const {
     return pins_.empty() ? next_sequence_ : pins_.begin()->first;
   }
   uint64_t get_free_count() const { return get_first_retained() + size_ - next_sequence_; }
   void publish_fill_level();
   /// True if the ring is full, and appending its oldest frames again would make room. So a disk
-  /// that cannot destage delays no other disk.
-  bool can_relocate() const;
-  bool has_work() const;
+  /// that cannot destage delays no other disk. Overdue frames are moved from a half-full ring.
+  bool can_relocate();
+  bool has_work();
   /// Moves frames into `current_`, and returns the pages of that request.
   std::vector<Buffer> start_request();
-  void add_frame(FrameId id, const Entry& entry);
-  /// Retries until the write succeeds. Precondition: `stream` is acquired.
+  /// These retry until the write succeeds. Precondition: `stream` is acquired.
   Task<void> write_request(IoStream& stream, std::vector<Buffer> pages);
+  Task<void> write_pages(IoStream& stream, uint64_t sequence, std::vector<Buffer> pages);
   void complete_request();
   void erase_unneeded_streams();
   /// Fails all waiting calls, and refuses further ones until the ring has rested.
@@ -103,8 +110,8 @@ class LogRing {
   const std::shared_ptr<RingHandle> handle_;
   RingState state_ = RingState::starting;
 
-  /// What the scan has found. Absent until it has ended.
-  std::optional<std::map<uint64_t, RecoveredStream>> recovered_streams_;
+  /// Acknowledged frames of `streams_` can be missing.
+  bool is_lost_ = false;
   std::map<uint64_t, Stream> streams_;
   /// The frames that must not be overwritten, by sequence.
   std::map<uint64_t, FrameId> pins_;

@@ -78,9 +78,10 @@ class RingScan {
     for (const std::optional<FrameHeader>& header : headers_) {
       contents.has_valid_header.push_back(header.has_value());
       has_bad_read_ |= !header;
-      if (header) contents.last_sequence = std::max(contents.last_sequence, header->sequence);
+      if (header && header->sequence > contents.last_header.sequence)
+        contents.last_header = *header;
     }
-    if (contents.last_sequence > 0) co_await read_streams(contents);
+    if (contents.last_header.sequence > 0) co_await read_frames(contents);
     co_return contents;
   }
 
@@ -114,23 +115,25 @@ class RingScan {
     }
   }
 
-  Task<void> read_streams(RingContents& contents) {
-    const FrameHeader& last = *find_new_header(contents.last_sequence);
-    for (const uint64_t stream : last.streams) contents.streams[stream];
+  Task<void> read_frames(RingContents& contents) {
+    const FrameHeader& last = contents.last_header;
     const uint64_t end = last.request_end;
     // An old header proves that the last request has no mark, and so can be torn.
     const uint64_t marked_end = get_header(end) ? last.request_start : end;
-    bool is_lost = !get_header(end) && !get_header(end + 1);
+    contents.is_lost = !get_header(end) && !get_header(end + 1);
     for (uint64_t sequence = last.first_retained; sequence < end; ++sequence) {
       const FrameHeader* const header = find_new_header(sequence);
-      if (header == nullptr && sequence >= marked_end) continue;
+      if (header == nullptr && sequence >= marked_end) {
+        contents.torn_sequences.push_front(sequence);
+        continue;
+      }
       std::optional<FrameIdentity> identity;
       if (header != nullptr) {
         identity = header->identity;
       } else {
-        is_lost |= !find_identity_in_next_request(sequence, end, identity);
+        contents.is_lost |= !find_identity_in_next_request(sequence, end, identity);
       }
-      if (!identity || !contents.streams.contains(identity->stream)) continue;
+      if (!identity || std::ranges::count(last.streams, identity->stream) == 0) continue;
       LoggedBlock logged{identity->number, identity->key.extent,
                          Block{identity->key.index, identity->version}};
       logged.block.layer = identity->layer;
@@ -138,10 +141,12 @@ class RingScan {
         logged.is_damaged = header == nullptr || !co_await read_data(*header, logged.block);
       }
       has_bad_read_ |= logged.is_damaged;
-      if (logged.is_damaged && sequence >= marked_end) continue;
-      contents.streams[identity->stream].blocks.push_back(std::move(logged));
+      if (logged.is_damaged && sequence >= marked_end) {
+        contents.torn_sequences.push_back(sequence);
+      } else {
+        contents.frames.push_back({sequence, identity->stream, std::move(logged)});
+      }
     }
-    for (auto& [id, stream] : contents.streams) stream.is_lost = is_lost;
   }
 
   /// Returns false if no header of that request is valid. Leaves `identity` absent for a pure mark.

@@ -1,15 +1,28 @@
 #pragma once
 
+#include <deque>
+
 #include "disk/engine/io_scheduler.h"
 #include "disk/engine/log/frame_format.h"
 
 namespace evac::store {
 
+/// A frame that a replay can need.
+struct RetainedFrame {
+  uint64_t sequence = 0;
+  uint64_t stream = 0;
+  LoggedBlock logged;
+};
+
 struct RingContents {
-  /// The highest sequence of a valid header.
-  uint64_t last_sequence = 0;
-  /// The streams that the last header lists. A frame number can occur more than once.
-  std::map<uint64_t, RecoveredStream> streams;
+  /// The valid header with the highest sequence. Its sequence is 0 if the ring has no frame.
+  FrameHeader last_header;
+  /// Those of the streams that `last_header` lists, by sequence. A relocated one can occur twice.
+  std::vector<RetainedFrame> frames;
+  /// The bad frames of an unmarked last request. Those without their header come first.
+  std::deque<uint64_t> torn_sequences;
+  /// Acknowledged frames can be missing.
+  bool is_lost = false;
   /// By position.
   std::vector<bool> has_valid_header;
 };

@@ -98,7 +98,8 @@ std::shared_ptr<store::RingHandle> WriteLog::take_next_host() {
 }
 
 uint64_t WriteLog::draw_stream_id(Uuid disk) {
-  return (get_random()() & ~kDiskTagMask) | (disk.low & kDiskTagMask);
+  // The id 0 stands for no stream.
+  return (get_random()() & ~kDiskTagMask) | (kDiskTagMask + 1) | (disk.low & kDiskTagMask);
 }
 
 void WriteLog::set_streams(Uuid disk, std::vector<uint64_t> streams) {
@@ -115,6 +116,17 @@ bool WriteLog::is_stream_used(uint64_t stream) const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(
       streams_, [&](const auto& disk) { return std::ranges::count(disk.second, stream) > 0; });
+}
+
+void WriteLog::set_missing_hosts(Uuid disk, std::vector<Uuid> hosts) {
+  const std::scoped_lock lock(mutex_);
+  missing_hosts_[disk] = std::move(hosts);
+}
+
+bool WriteLog::is_host_missing(Uuid host) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(
+      missing_hosts_, [&](const auto& disk) { return std::ranges::count(disk.second, host) > 0; });
 }
 
 bool WriteLog::is_stream_needed(uint64_t stream) const {

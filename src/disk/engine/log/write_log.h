@@ -37,10 +37,8 @@ struct WriteLogOptions {
   /// A ring rests for ten times the length of its stall, and at most for this time.
   Duration stall_penalty = 30s;
 
-  /// A reopened ring waits this long for a listed disk that is not open and has no frame.
-  Duration replay_timeout = 5min;
   /// Returns how long an opening disk waits for the ring of `host`. While it returns nothing, that
-  /// time and `replay_timeout` start again. Must be thread-safe.
+  /// time starts again. Must be thread-safe.
   std::function<std::optional<Duration>(Uuid host)> get_ring_timeout = [](Uuid /*host*/) {
     return 5min;
   };
@@ -80,6 +78,8 @@ struct RingHandle : std::enable_shared_from_this<RingHandle> {
   const bool is_flash;
   const bool is_encrypted;
   const uint64_t frame_count;
+  /// A disk can fetch its stream without waiting for the host.
+  std::atomic<bool> is_scanned = false;
   std::atomic<bool> is_available = false;
   std::atomic<bool> is_eligible = true;
   /// Its disks should destage now.
@@ -124,6 +124,9 @@ class WriteLog {
   bool is_stream_needed(uint64_t stream) const;
   /// True if an open disk has the stream.
   bool is_stream_used(uint64_t stream) const;
+  /// Sets the hosts of the rings that the open `disk` has not been able to replay.
+  void set_missing_hosts(Uuid disk, std::vector<Uuid> hosts);
+  bool is_host_missing(Uuid host) const;
 
  private:
   void update_hosts();
@@ -140,6 +143,7 @@ class WriteLog {
   size_t next_ring_index_ = 0;
   TimePoint replacement_time_;
   std::map<Uuid, std::vector<uint64_t>> streams_;
+  std::map<Uuid, std::vector<Uuid>> missing_hosts_;
 };
 
 }  // namespace evac
