@@ -15,10 +15,9 @@ bool VolumeLayers::is_sealed(Layer layer) const {
       [](const Boundary& boundary) { return boundary.state != SnapshotState::pending; });
 }
 
-bool VolumeLayers::needs_record(Layer layer, Layer next_layer) const {
-  if (next_layer > head) return true;
+Layer VolumeLayers::round_up_limit(Layer layer) const {
   const auto first = std::ranges::lower_bound(boundaries, layer, {}, &Boundary::limit);
-  return first != boundaries.end() && first->limit < next_layer;
+  return first != boundaries.end() ? first->limit : std::max(head, layer);
 }
 
 }  // namespace evac

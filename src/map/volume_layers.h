@@ -31,9 +31,12 @@ struct VolumeLayers {
   bool has_boundary(Layer limit) const { return find_boundary(limit) != nullptr; }
   /// True if a boundary that is not pending includes `layer`, so that no client may write to it.
   bool is_sealed(Layer layer) const;
-  /// True if a present or future snapshot can read a block's record in `layer`, given that the
-  /// block's next record is in `next_layer`.
-  bool needs_record(Layer layer, Layer next_layer) const;
+  /// Returns the lowest limit from `layer` on that a present or future snapshot can have.
+  Layer round_up_limit(Layer layer) const;
+  /// True if such a snapshot can read a block's record in `layer` after a write to `next_layer`.
+  bool needs_record(Layer layer, Layer next_layer) const {
+    return round_up_limit(layer) < next_layer;
+  }
 
   /// The layer of new writes, which is above every boundary.
   Layer head = Layer::base;

@@ -79,6 +79,24 @@ struct BlockInfo {
   Layer layer = Layer::base;
 };
 
+/// Selects the highest version of a block in the layers up to `limit`.
+struct VersionAddress {
+  auto operator<=>(const VersionAddress&) const = default;
+
+  uint32_t index = 0;
+  Layer limit = kHeadLimit;
+};
+
+/// True if `block`, which a replica with `floor` has returned, stands for a missing record.
+inline bool is_hole(const BlockInfo& block, Version floor) {
+  return block.state == BlockState::zero && block.layer == Layer::base && block.version <= floor;
+}
+
+inline BlockInfo describe_block(const Block& block) {
+  return {block.index, block.version, block.data.empty() ? BlockState::zero : BlockState::data,
+          block.layer};
+}
+
 /// The blocks in [first_index, end_index), which one trim record has set to zeros.
 struct ZeroRange {
   uint32_t first_index = 0;
@@ -104,6 +122,12 @@ struct RetainedSummary {
 
 struct ExtentSummary {
   static constexpr size_t kPositionalFieldCount = 3;
+
+  /// These two include the retained records.
+  uint64_t count_stored_blocks() const {
+    return uint64_t{data_block_count} + retained.data_block_count;
+  }
+  bool has_corrupt_block() const { return corrupt_block_count + retained.corrupt_block_count > 0; }
 
   /// An order-independent hash of the floor and the (index, version) pairs; 0 if there are none.
   uint64_t digest = 0;

@@ -14,13 +14,18 @@ struct FetchBlocksRequest {
     static constexpr size_t kPositionalFieldCount = 2;
 
     ReplicaStatus status;
-    /// Omits unreadable blocks.
+    /// In the order of `indices`, without the unreadable blocks.
     std::vector<Block> blocks;
     /// The positions in `blocks`, ascending, whose data the source keeps for PullChunkRequest.
     std::vector<uint32_t> staged_positions;
     /// The source had no buffers for this many of the last `indices`, and has not read them.
     uint32_t deferred_count = 0;
   };
+
+  /// Precondition: `limits` is empty, or as long as `indices`.
+  VersionAddress get_address(size_t position) const {
+    return {indices[position], limits.empty() ? header.limit : limits[position]};
+  }
 
   ReplicaHeader header;
   std::vector<uint32_t> indices;
@@ -32,6 +37,8 @@ struct FetchBlocksRequest {
   /// Without `batch_id`: the sender is going to free its copy, so the request fails unless the
   /// journal records of the blocks are readable too.
   bool reads_back_journal = false;
+  /// Unless it is empty, the limit of each of `indices`, and the response also omits holes.
+  std::vector<Layer> limits;
 };
 
 /// Has a controller send `table_request` to a member that the sender cannot reach.

@@ -8,7 +8,7 @@ namespace evac {
 inline constexpr Duration kLeaseLifetime = 2s;
 
 /// Precedes a write to a nearly full disk; see "New blocks" in docs/capacity.md. The replica leases
-/// space for those of the blocks that it does not store, or fails with ErrorCode::no_space. A
+/// space for those of the blocks that replace no data, or fails with ErrorCode::no_space. A
 /// repetition renews the lease.
 struct LeaseSpaceRequest {
   static constexpr Method kMethod = Method::lease_space;
@@ -20,8 +20,9 @@ struct LeaseSpaceRequest {
   uint32_t first_index = 0;
   /// Up to kMaximumRangeBlocks.
   uint32_t block_count = 0;
-  /// That of the write.
+  /// Those of the write.
   Version version;
+  Layer layer = Layer::base;
 };
 
 }  // namespace evac

@@ -16,6 +16,8 @@ struct VolumeTally {
   VolumeId volume = VolumeId::none;
   uint64_t block_count = 0;
   uint32_t extent_count = 0;
+  /// The data blocks that only snapshots can read, which `block_count` omits.
+  uint64_t retained_block_count = 0;
 };
 
 /// Asks a shard for the data blocks of the extents for which it is responsible. Of each extent,

@@ -6,6 +6,7 @@
 
 #include "map/ballot.h"
 #include "map/extent_entry.h"
+#include "map/volume_layers.h"
 #include "protocol/block.h"
 #include "protocol/client_messages.h"
 #include "protocol/fault_injection.h"
@@ -66,8 +67,8 @@ struct ReplicaStatus {
   /// The shard's view listed the request's `limit` as a boundary when the read completed. Only such
   /// an answer counts for a snapshot.
   bool has_boundary = false;
-  /// The volume's head layer at `map_revision`.
-  Layer head_layer = Layer::base;
+  /// A view at this revision has the volume's layers of the shard's view, or later ones.
+  Revision layers_revision = Revision::none;
 };
 
 /// What a read asks for beyond a replica's versions. The numeric values are part of the wire
@@ -157,6 +158,7 @@ struct GetTableRequest {
     static constexpr size_t kPositionalFieldCount = 3;
 
     ReplicaStatus status;
+    /// Independent of the limit.
     ExtentSummary summary;
     /// In the order of their position on the disk.
     std::vector<BlockInfo> blocks;
@@ -182,8 +184,8 @@ struct GetTableRequest {
     std::vector<ZeroRange> zero_ranges;
     /// The replica has reserved `queried_version`, and has admitted no write with it.
     bool is_version_unused = false;
-    /// With `includes_retained`, the records below the heads, ascending by index and layer.
-    std::vector<BlockInfo> retained_blocks;
+    /// With `includes_retained`, those of the shard's view.
+    VolumeLayers layers;
   };
 
   ReplicaHeader header;
@@ -198,8 +200,11 @@ struct GetTableRequest {
   bool accepts_ranges = false;
   /// A reserved version of a shared volume.
   Version queried_version;
-  /// Only with kHeadLimit.
+  /// `blocks` has every record of a block, in all layers. It overrides the other selections.
   bool includes_retained = false;
+  /// Lists only the blocks that were written above this boundary, which `has_boundary` then also
+  /// covers.
+  std::optional<Layer> base_limit;
 };
 
 /// Starts or continues the synchronization of a replica from its peers. It answers within
@@ -228,12 +233,12 @@ struct SynchronizeRequest {
 
 inline constexpr Duration kSynchronizePollInterval = 2s;
 
-/// Reads every block of a replica from the disk.
+/// Reads every version of every block of a replica from the disk.
 struct CheckExtentRequest {
   static constexpr Method kMethod = Method::check_extent;
   struct Response {
     ReplicaStatus status;
-    std::vector<uint32_t> corrupt_indices;
+    std::vector<BlockInfo> corrupt_blocks;
   };
 
   ReplicaHeader header;

@@ -20,13 +20,22 @@ std::vector<uint32_t> merge_indices(const std::vector<uint32_t>& first,
 
 }  // namespace
 
-BlockInfo TableSet::Table::get_block(uint32_t index) const {
-  return find_record(index).value_or(BlockInfo{index, response.summary.version_floor});
+BlockInfo TableSet::Table::get_block(uint32_t index, Layer limit) const {
+  return find_record(index, limit).value_or(BlockInfo{index, response.summary.version_floor});
 }
 
-std::optional<BlockInfo> TableSet::Table::find_record(uint32_t index) const {
-  if (const auto found = positions.find(index); found != positions.end()) {
-    return response.blocks[found->second];
+uint32_t TableSet::Table::find_position(uint32_t index, Layer limit) const {
+  const auto head = positions.find(index);
+  uint32_t position = head != positions.end() ? head->second : kNoPosition;
+  while (position != kNoPosition && response.blocks[position].layer > limit) {
+    position = previous_positions.empty() ? kNoPosition : previous_positions[position];
+  }
+  return position;
+}
+
+std::optional<BlockInfo> TableSet::Table::find_record(uint32_t index, Layer limit) const {
+  if (const uint32_t position = find_position(index, limit); position != kNoPosition) {
+    return response.blocks[position];
   }
   const auto range =
       std::ranges::upper_bound(response.zero_ranges, index, {}, &ZeroRange::end_index);
@@ -45,10 +54,56 @@ void TableSet::request_tables(ReplicaRound& round, const DiskList& disks,
 
 void TableSet::add_table(DiskId disk, GetTableRequest::Response response) {
   Table& table = tables_[disk] = {std::move(response)};
-  table.positions.reserve(table.response.blocks.size());
-  for (uint32_t position = 0; const BlockInfo& block : table.response.blocks) {
-    table.positions.emplace(block.index, position++);
+  if (table.response.status.layers_revision > layers_revision_) {
+    layers_revision_ = table.response.status.layers_revision;
+    layers_ = table.response.layers;
   }
+  const std::vector<BlockInfo>& blocks = table.response.blocks;
+  table.positions.reserve(blocks.size());
+  for (uint32_t position = 0; position < blocks.size(); ++position) {
+    has_layered_record_ |= blocks[position].layer != Layer::base;
+    const auto [head, is_first] = table.positions.emplace(blocks[position].index, position);
+    if (is_first) continue;
+    table.previous_positions.resize(blocks.size(), kNoPosition);
+    uint32_t* link = &head->second;
+    while (*link != kNoPosition && blocks[*link].layer > blocks[position].layer) {
+      link = &table.previous_positions[*link];
+    }
+    table.previous_positions[position] = std::exchange(*link, position);
+  }
+}
+
+TableSet::LimitList TableSet::list_limits(uint32_t index) const {
+  if (!has_layered_record_) return {layers_.round_up_limit(Layer::base)};
+  LimitList limits;
+  for (const auto& [disk, table] : tables_) {
+    for (uint32_t position = table.find_position(index, kHeadLimit); position != kNoPosition;
+         position = table.previous_positions.empty() ? kNoPosition
+                                                     : table.previous_positions[position]) {
+      limits.push_back(layers_.round_up_limit(table.response.blocks[position].layer));
+    }
+  }
+  std::ranges::sort(limits);
+  limits.erase(std::ranges::unique(limits).begin(), limits.end());
+  return limits;
+}
+
+bool TableSet::has_layers(uint32_t index) const {
+  return has_layered_record_ && std::ranges::any_of(tables_, [&](const auto& element) {
+           return element.second.get_block(index).layer != Layer::base;
+         });
+}
+
+std::optional<SynchronizationQuorum> TableSet::find_fenced_quorum(const ExtentEntry& entry,
+                                                                  const Table& table,
+                                                                  const BlockInfo& record,
+                                                                  Generation generation) const {
+  const Layer limit = layers_.round_up_limit(record.layer);
+  if (!is_fenced_version(record.version, generation) ||
+      table.get_block(record.index, limit).layer != record.layer) {
+    return std::nullopt;
+  }
+  return get_quorum(entry, record.index, limit);
 }
 
 Generation TableSet::get_common_generation(const ExtentEntry& entry) const {
@@ -67,13 +122,11 @@ std::vector<BlockInfo> TableSet::erase_disproved_blocks(const ExtentEntry& entry
   for (auto& [member, table] : tables_) {
     if (!table.response.is_salvaged) continue;
     for (BlockInfo& block : table.response.blocks) {
-      if (!is_fenced_version(block.version, generation) ||
-          !get_quorum(entry, block.index).is_disproved(member)) {
-        continue;
-      }
+      const auto quorum = find_fenced_quorum(entry, table, block, generation);
+      if (!quorum || !quorum->is_disproved(member)) continue;
       if (member == disk) erased_blocks.push_back(block);
       // A missing block would have the table's floor, which can exceed the other members' versions.
-      block = {block.index};
+      block = {.index = block.index, .layer = block.layer};
     }
   }
   return erased_blocks;
@@ -83,8 +136,8 @@ DiskId TableSet::find_ambiguous_member(const ExtentEntry& entry) const {
   const Generation generation = get_common_generation(entry);
   for (const auto& [member, table] : tables_) {
     const auto is_ambiguous = [&](const BlockInfo& block) {
-      return is_fenced_version(block.version, generation) &&
-             get_quorum(entry, block.index).is_ambiguous(member);
+      const auto quorum = find_fenced_quorum(entry, table, block, generation);
+      return quorum && quorum->is_ambiguous(member);
     };
     if (table.response.is_salvaged && std::ranges::any_of(table.response.blocks, is_ambiguous))
       return member;
@@ -127,11 +180,12 @@ Version TableSet::get_highest_floor() const {
   return floor;
 }
 
-SynchronizationQuorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
+SynchronizationQuorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index,
+                                           Layer limit) const {
   SynchronizationQuorum quorum(entry);
   for (const auto& [disk, table] : tables_) {
     ReplicaResponse answer =
-        make_answer(disk, table.response.status, table.get_block(index).version,
+        make_answer(disk, table.response.status, table.get_block(index, limit).version,
                     get_table_ballot_state(table.response, index));
     answer.is_salvaged = table.response.is_salvaged;
     answer.is_relocated = table.response.is_relocated;

@@ -79,14 +79,15 @@ struct Replica {
   Epoch synchronized_epoch = Epoch::none;
   /// The latest synchronization has failed because the disk did not store a block.
   bool has_write_error = false;
-  /// By index, the blocks to read back before a cutover. Empty until a transition synchronizes.
+  /// By index, the blocks to read back in all layers before a cutover. Empty until a transition
+  /// synchronizes.
   std::vector<bool> unread_blocks;
   /// The latest epoch of a cancellation whose freed blocks were added to `unread_blocks`.
   Epoch cancellation_epoch = Epoch::none;
   /// The stored blocks that the latest synchronization did not replace with lost blocks.
-  std::vector<BlockInfo> retained_blocks;
-  /// By index, the versions that an operator has given up.
-  std::map<uint32_t, Version> accepted_losses;
+  std::vector<BlockInfo> kept_blocks;
+  /// The records that an operator has given up, with their versions.
+  std::map<VersionAddress, Version> accepted_losses;
   /// By index, the highest ballots that were promised and have not been stored or overwritten.
   std::map<uint32_t, Version> promises;
   /// By index, the blocks that this replica is settling.

@@ -90,6 +90,7 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   for (size_t index = 0; index < shard.disks.get_hosted_disks().size(); ++index) {
     HostedDisk& disk = *shard.disks.get_hosted_disks()[index];
     disk.instruction = update.disks[index];
+    disk.store->set_layer_table(shard.view.get_layer_table());
     disk.store->set_log_host_eligible(is_log_host_eligible(disk.instruction));
     // A failed disk is closed, so that it can be added again. The other disks need not reopen.
     disk.instruction.is_removed |=

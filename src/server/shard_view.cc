@@ -38,6 +38,11 @@ uint64_t ShardView::get_volume_size(VolumeId volume) const {
   return found != volume_sizes_.end() ? found->second : 0;
 }
 
+Revision ShardView::get_layers_revision(VolumeId volume) const {
+  const auto found = layers_revisions_.find(volume);
+  return found != layers_revisions_.end() ? found->second : Revision::none;
+}
+
 void ShardView::apply_records(const HeartbeatRequest::Response& update) {
   if (update.cluster) cluster_ = *update.cluster;
   settings_ = update.settings;
@@ -56,6 +61,10 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
                                  volume->fences.owners,
                                  is_activated ? sessions.activation->client : ""};
       volume_sizes_[volume->id] = volume->size_bytes;
+      if (volume->layers != get_layers(volume->id)) {
+        layers_->set_layers(volume->id, volume->layers);
+        layers_revisions_[volume->id] = copy.revision;
+      }
       // The versions of a shared volume contain no generation.
       generations_[volume->id].settled =
           volume->is_shared ? volume->generation : volume->settled_generation;
@@ -86,6 +95,15 @@ Task<bool> ShardView::wait_for_revision(Revision target) {
     if (!co_await advanced_.wait_until(deadline)) break;
   }
   co_return get_revision() >= target;
+}
+
+Task<bool> ShardView::wait_for_layer(VolumeId volume, Layer layer) {
+  const TimePoint deadline = get_now() + kRevisionDeliveryTimeout;
+  while (get_layers(volume).head < layer) {
+    if (get_now() >= deadline) co_return false;
+    co_await wait_for_revision(Revision{std::to_underlying(get_revision()) + 1});
+  }
+  co_return true;
 }
 
 }  // namespace evac

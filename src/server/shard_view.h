@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "disk/engine/layer_store.h"
 #include "protocol/shard_messages.h"
 #include "runtime/signal.h"
 
@@ -37,6 +38,12 @@ class ShardView {
   bool is_settled(VolumeId volume) const;
   /// 0 if `find_ownership` returns null.
   uint64_t get_volume_size(VolumeId volume) const;
+  /// For the volume of an offered entry, these can be earlier ones, or those of a new volume.
+  const VolumeLayers& get_layers(VolumeId volume) const { return layers_->get_layers(volume); }
+  /// See ReplicaStatus::layers_revision.
+  Revision get_layers_revision(VolumeId volume) const;
+  /// Follows the view.
+  std::shared_ptr<const LayerTable> get_layer_table() const { return layers_; }
 
   void join_cluster(ClusterRecord cluster) { cluster_ = std::move(cluster); }
   /// Applies all of `update` except its revision, which `advance_revision` applies once the disks
@@ -48,6 +55,8 @@ class ShardView {
 
   /// Waits briefly for the view to reach `target`, and returns whether it has.
   Task<bool> wait_for_revision(Revision target);
+  /// Likewise for the head layer of `volume` to reach `layer`.
+  Task<bool> wait_for_layer(VolumeId volume, Layer layer);
   /// The revision that the heartbeats ask for.
   Revision get_awaited_revision() const { return awaited_revision_; }
   /// Notified by `advance_revision`.
@@ -75,6 +84,8 @@ class ShardView {
   boost::unordered_flat_map<VolumeId, VolumeOwnership> ownerships_;
   boost::unordered_flat_map<VolumeId, std::string> volume_names_;
   boost::unordered_flat_map<VolumeId, uint64_t> volume_sizes_;
+  std::shared_ptr<LayerTable> layers_ = std::make_shared<LayerTable>();
+  boost::unordered_flat_map<VolumeId, Revision> layers_revisions_;
 };
 
 }  // namespace evac

@@ -30,7 +30,9 @@ std::vector<VolumeTally> measure_volumes(const ShardState& shard,
     for (const auto& [extent, replica] : disk->replicas) {
       if (select_counting_member(replica->entry, unavailable_disks) != disk->id) continue;
       VolumeTally& total = totals.try_emplace(extent.volume, extent.volume).first->second;
-      total.block_count += disk->store->get_summary(extent).data_block_count;
+      const ExtentSummary summary = disk->store->get_summary(extent);
+      total.block_count += summary.data_block_count;
+      total.retained_block_count += summary.retained.data_block_count;
       ++total.extent_count;
     }
   }

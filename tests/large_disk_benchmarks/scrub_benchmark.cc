@@ -84,9 +84,9 @@ class ScrubModel : StoreFixture {
     ShardState shard(unused_network, {"unused"});
     shard.view.join_cluster({.extent_blocks = kExtentBlocks});
     for (uint32_t count = 0; get_now() < end_time; ++count) {
-      const auto corrupt_indices = co_await scrub_extent(
+      const auto corrupt_blocks = co_await scrub_extent(
           shard, *disk_, make_extent(count % kFilledExtentCount), [&] { return bytes_per_second; });
-      EVAC_CHECK(corrupt_indices.empty());
+      EVAC_CHECK(corrupt_blocks.empty());
       scrubbed_bytes_ += kGiB;
     }
   }

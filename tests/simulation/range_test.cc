@@ -220,7 +220,8 @@ TEST_F(ReadAheadTest, CheckFindsDamageOfCachedBlocks) {
     corrupt_blocks(entry.current[0], kOldValue);
     const auto check = EVAC_CO_TRY(
         co_await call_replica(client, entry.current[0], Generation::none, CheckExtentRequest{}));
-    EXPECT_THAT(check.corrupt_indices, ElementsAre(0, 1));
+    EXPECT_THAT(check.corrupt_blocks, ElementsAre(testing::Field(&BlockInfo::index, 0),
+                                                  testing::Field(&BlockInfo::index, 1)));
     co_return {};
   });
 }

@@ -41,7 +41,7 @@ Task<Result<uint64_t>> ReplicaCaller::query_stored_size(ExtentId extent,
   for (const DiskId disk : members) {
     auto response =
         co_await call_replica(disk, extent, observed, GetTableRequest{.is_estimate = is_estimate});
-    if (response) co_return uint64_t{response->summary.data_block_count} * kBlockSize;
+    if (response) co_return response->summary.count_stored_blocks() * kBlockSize;
     last_error = std::move(response).error();
   }
   co_return std::unexpected(last_error);

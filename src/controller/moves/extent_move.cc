@@ -90,8 +90,7 @@ Task<Result<void>> ExtentMove::find_recovered_disks() {
       const auto table = co_await controller_.replicas.call_replica(
           id, extent_, observed_, GetTableRequest{.is_estimate = true});
       if (!table) continue;
-      missing_bytes -=
-          std::min(missing_bytes, uint64_t{table->summary.data_block_count} * kBlockSize);
+      missing_bytes -= std::min(missing_bytes, table->summary.count_stored_blocks() * kBlockSize);
     }
     if (has_free_space(
             fleet, id, missing_bytes,

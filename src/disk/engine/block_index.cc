@@ -300,8 +300,10 @@ std::vector<TrimmedExtent> BlockIndex::list_trimmed_extents() const {
   if (trim_record_count_ == 0) return extents;
   for (const auto& [extent, entries] : extents_) {
     if (entries.get_trim_record_count() == 0) continue;
-    extents.push_back(
-        {extent, entries.get_trim_record_count(), entries.get_highest_trim_version()});
+    const uint32_t record_count =
+        entries.get_trim_record_count() - layers_.get_covering_trim_count(extent);
+    if (record_count > 0)
+      extents.push_back({extent, record_count, entries.get_highest_trim_version()});
   }
   return extents;
 }
@@ -356,11 +358,17 @@ BlockInfo BlockIndex::get_block_info(BlockKey key) const {
   return make_block_info(key, get_entry(key));
 }
 
-std::vector<BlockInfo> BlockIndex::get_table(ExtentId extent, uint32_t first_index,
-                                             uint32_t count) const {
+std::vector<BlockInfo> BlockIndex::get_table(ExtentId extent, uint32_t first_index, uint32_t count,
+                                             bool includes_retained) const {
   const ExtentIndex* entries = find_extent(extent);
   if (entries == nullptr) return {};
   std::vector<std::pair<uint32_t, BlockInfo>> rows;
+  for (const auto& [key, layers] : layers_.get_extent_blocks(extent, first_index)) {
+    if (!includes_retained || key.index - first_index >= count) break;
+    for (const StoredVersion& stored : layers.retained) {
+      rows.emplace_back(stored.entry.slot, describe_version(key.index, stored));
+    }
+  }
   entries->visit_entries(first_index, [&](uint32_t index, IndexEntry entry) {
     if (index - first_index >= count) return false;
     rows.emplace_back(entry.slot, make_block_info({extent, index}, entry));
@@ -371,8 +379,9 @@ std::vector<BlockInfo> BlockIndex::get_table(ExtentId extent, uint32_t first_ind
       rows.emplace_back(kZeroSlot, BlockInfo{index, range.version, BlockState::zero});
     }
   }
-  std::ranges::sort(rows, {},
-                    [](const auto& row) { return std::pair(row.first, row.second.index); });
+  std::ranges::sort(rows, {}, [](const auto& row) {
+    return std::tuple(row.first, row.second.index, row.second.layer);
+  });
   std::vector<BlockInfo> table;
   table.reserve(rows.size());
   for (const auto& [slot, info] : rows) table.push_back(info);

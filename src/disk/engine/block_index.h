@@ -67,7 +67,10 @@ class BlockIndex {
   Version get_floor(ExtentId extent) const;
   void raise_floor(ExtentId extent, Version floor);
   std::vector<TrimmedExtent> list_trimmed_extents() const;
-  uint64_t get_trim_record_count() const { return trim_record_count_; }
+  /// Like list_trimmed_extents, it counts only the records that a floor can replace.
+  uint64_t get_trim_record_count() const {
+    return trim_record_count_ - layers_.get_covering_trim_count();
+  }
 
   bool is_corrupt(BlockKey key) const;
   void set_corrupt(BlockKey key, bool is_corrupt);
@@ -75,7 +78,8 @@ class BlockIndex {
 
   ExtentSummary get_summary(ExtentId extent) const;
   BlockInfo get_block_info(BlockKey key) const;
-  std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
+  std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index, uint32_t count,
+                                   bool includes_retained = false) const;
   RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
 
   /// Includes the retained ones.

@@ -37,14 +37,14 @@ class BlockIo {
   /// Stores the logged blocks in their slots, where a read-back can verify them.
   virtual Task<Result<ReadBackMark>> start_read_back() = 0;
   /// True if the drive's cache can hold one of the blocks from a write before `mark`.
-  virtual bool has_cached_block(ExtentId extent, std::span<const uint32_t> indices,
+  virtual bool has_cached_block(ExtentId extent, std::span<const VersionAddress> addresses,
                                 ReadBackMark mark) const = 0;
   /// Reads other slots until the drive's cache holds no write from before `mark`.
   virtual Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) = 0;
-  /// Like read_blocks, but reads only slots, keeps no data, and returns the intact indices.
-  virtual Task<std::vector<uint32_t>> read_back_blocks(ExtentId extent,
-                                                       std::vector<uint32_t> indices,
-                                                       IoPriority priority) = 0;
+  /// Like read_blocks, but reads only slots, keeps no data, and returns which are intact.
+  virtual Task<std::vector<bool>> read_back_blocks(ExtentId extent,
+                                                   std::vector<VersionAddress> addresses,
+                                                   IoPriority priority) = 0;
   /// For a block that is BlockState::corrupt although the disk has never returned the same wrong
   /// bytes twice, returns the time from its first failed read to its latest one.
   virtual std::optional<Duration> get_read_error_duration(ExtentId extent,

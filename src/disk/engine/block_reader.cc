@@ -230,37 +230,35 @@ std::optional<Block> BlockReader::verify_slot(VersionKey key, IndexEntry entry,
   return block;
 }
 
-Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                                  Layer limit, IoPriority priority,
-                                                  std::function<void()> on_start, IoKind kind) {
-  std::vector<std::optional<Block>> results(indices.size());
+Task<std::vector<std::optional<Block>>> BlockReader::read_versions(
+    ExtentId extent, std::vector<VersionAddress> addresses, IoPriority priority,
+    std::function<void()> on_start, IoKind kind) {
+  const auto get_key = [&](size_t position) {
+    return VersionKey{{extent, addresses[position].index}, addresses[position].limit};
+  };
+  std::vector<std::optional<Block>> results(addresses.size());
   std::vector<Target> targets;
-  for (size_t position = 0; position < indices.size(); ++position) {
-    const VersionKey key{{extent, indices[position]}, limit};
-    if (const IndexEntry entry = get_entry(key); entry.has_slot()) {
-      targets.push_back({key, entry, &results[position]});
+  for (size_t position = 0; position < addresses.size(); ++position) {
+    if (const IndexEntry entry = get_entry(get_key(position)); entry.has_slot()) {
+      targets.push_back({get_key(position), entry, &results[position]});
     }
   }
   std::ranges::sort(targets, {}, [](const Target& target) { return target.entry.slot; });
   if (!targets.empty()) co_await read_targets(targets, priority, kind, std::move(on_start));
 
-  std::vector<Block> blocks;
-  blocks.reserve(indices.size());
-  for (size_t position = 0; position < indices.size(); ++position) {
-    if (results[position]) {
-      blocks.push_back(std::move(*results[position]));
-    } else if (Result<Block> block =
-                   co_await read_block({{extent, indices[position]}, limit}, priority)) {
-      blocks.push_back(std::move(*block));
+  for (size_t position = 0; position < addresses.size(); ++position) {
+    if (results[position]) continue;
+    if (Result<Block> block = co_await read_block(get_key(position), priority)) {
+      results[position] = *std::move(block);
     }
   }
-  co_return blocks;
+  co_return results;
 }
 
-bool BlockReader::is_cached(BlockKey key, uint64_t cache_position) const {
+bool BlockReader::is_cached(VersionKey key, uint64_t cache_position) const {
   const DriveCache& cache = scheduler_.get_drive_cache();
   if (cache.is_evicted(cache_position)) return false;
-  const IndexEntry entry = get_entry({key});
+  const IndexEntry entry = get_entry(key);
   return entry.has_slot() &&
          cache.has_write(layout_.get_slot_offset(entry.slot), kSlotSize, cache_position);
 }

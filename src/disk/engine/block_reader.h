@@ -22,13 +22,14 @@ class BlockReader {
   /// Implements BlockIo::read_block.
   Task<Result<Block>> read_block(VersionKey key, IoPriority priority,
                                  std::function<void()> on_start = {});
-  /// Implements BlockIo::read_blocks. The result has the order of `indices`. With
-  /// IoKind::read_back, it can lack the data.
-  Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices, Layer limit,
-                                       IoPriority priority, std::function<void()> on_start,
-                                       IoKind kind = IoKind::read);
+  /// Implements LayerStore::read_versions. With IoKind::read_back, the result can lack the data.
+  Task<std::vector<std::optional<Block>>> read_versions(ExtentId extent,
+                                                        std::vector<VersionAddress> addresses,
+                                                        IoPriority priority,
+                                                        std::function<void()> on_start,
+                                                        IoKind kind = IoKind::read);
   /// True if the drive's cache can hold the block's slot from a write before `cache_position`.
-  bool is_cached(BlockKey key, uint64_t cache_position) const;
+  bool is_cached(VersionKey key, uint64_t cache_position) const;
   /// Implements BlockIo::evict_drive_cache.
   Task<void> evict_drive_cache(uint64_t cache_position, IoPriority priority);
   /// Implements BlockIo::get_read_error_duration.

@@ -13,6 +13,9 @@ namespace evac {
 namespace store {
 namespace {
 
+/// Examining this many blocks takes about 0.2 ms, for which the thread's clients wait.
+constexpr size_t kReclaimedBlocksPerRound = 256;
+
 class DiskStore final : public BlockStore {
  public:
   DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state,
@@ -68,10 +71,14 @@ class DiskStore final : public BlockStore {
   BlockInfo get_block_info(ExtentId extent, uint32_t index) const override {
     return get_catalog().get_block_info({extent, index});
   }
-  bool has_slot(ExtentId extent, uint32_t index) const override {
-    const Frame* const frame = get_catalog().find_visible_frame({extent, index});
+  Version get_version_floor(ExtentId extent) const override {
+    return get_index().get_floor(extent);
+  }
+  bool has_slot(ExtentId extent, uint32_t index, Layer limit) const override {
+    const VersionKey key{{extent, index}, limit};
+    const Frame* const frame = get_catalog().find_frame_at(key);
     return frame != nullptr ? !frame->block.data.empty()
-                            : get_index().get_entry({extent, index}).has_slot();
+                            : get_index().get_version(key).entry.has_slot();
   }
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
                                    uint32_t count) const override {
@@ -83,39 +90,43 @@ class DiskStore final : public BlockStore {
 
   Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority,
                                  std::function<void()> on_start) override {
-    if (!log_.is_enabled())
-      return reader_.read_block({{extent, index}}, priority, std::move(on_start));
-    return log_.read_block({{extent, index}}, priority, std::move(on_start));
+    return read_version(extent, index, kHeadLimit, priority, std::move(on_start));
   }
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                        IoPriority priority,
                                        std::function<void()> on_start) override {
-    if (!log_.is_enabled())
-      return reader_.read_blocks(extent, std::move(indices), kHeadLimit, priority,
-                                 std::move(on_start));
-    return log_.read_blocks(extent, std::move(indices), kHeadLimit, priority, std::move(on_start));
+    std::vector<VersionAddress> addresses;
+    addresses.reserve(indices.size());
+    for (const uint32_t index : indices) addresses.push_back({index});
+    std::vector<Block> blocks;
+    for (std::optional<Block>& block :
+         co_await read_versions(extent, std::move(addresses), priority, std::move(on_start))) {
+      if (block) blocks.push_back(*std::move(block));
+    }
+    co_return blocks;
   }
   Task<Result<ReadBackMark>> start_read_back() override {
     EVAC_CO_TRY(co_await log_.wait_for_all_frames());
     co_return ReadBackMark{scheduler_.get_drive_cache().get_position(),
                            metadata_.get_journal().get_written_pages().get_end_sequence()};
   }
-  bool has_cached_block(ExtentId extent, std::span<const uint32_t> indices,
+  bool has_cached_block(ExtentId extent, std::span<const VersionAddress> addresses,
                         ReadBackMark mark) const override {
-    return std::ranges::any_of(indices, [&](uint32_t index) {
-      return reader_.is_cached({extent, index}, mark.cache_position);
+    return std::ranges::any_of(addresses, [&](VersionAddress address) {
+      return reader_.is_cached({{extent, address.index}, address.limit}, mark.cache_position);
     });
   }
   Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) override {
     return reader_.evict_drive_cache(mark.cache_position, priority);
   }
-  Task<std::vector<uint32_t>> read_back_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                               IoPriority priority) override {
-    const std::vector<Block> blocks = co_await reader_.read_blocks(
-        extent, std::move(indices), kHeadLimit, priority, {}, IoKind::read_back);
-    std::vector<uint32_t> intact_indices;
-    std::ranges::transform(blocks, std::back_inserter(intact_indices), &Block::index);
-    co_return intact_indices;
+  Task<std::vector<bool>> read_back_blocks(ExtentId extent, std::vector<VersionAddress> addresses,
+                                           IoPriority priority) override {
+    std::vector<bool> are_intact;
+    for (const std::optional<Block>& block : co_await reader_.read_versions(
+             extent, std::move(addresses), priority, {}, IoKind::read_back)) {
+      are_intact.push_back(block.has_value());
+    }
+    co_return are_intact;
   }
   std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
     if (get_catalog().find_visible_frame({extent, index}) != nullptr) return std::nullopt;
@@ -165,17 +176,30 @@ class DiskStore final : public BlockStore {
   BlockInfo get_version_info(ExtentId extent, uint32_t index, Layer limit) const override {
     return get_catalog().get_version_info({{extent, index}, limit});
   }
-  std::vector<BlockInfo> get_retained_table(ExtentId extent, uint32_t first_index,
-                                            uint32_t count) const override {
-    return get_catalog().get_retained_table(extent, first_index, count);
+  void set_layer_table(std::shared_ptr<const LayerTable> table) override {
+    metadata_.set_layer_table(std::move(table));
+  }
+  std::vector<BlockInfo> get_record_table(ExtentId extent, uint32_t first_index,
+                                          uint32_t count) const override {
+    return get_catalog().get_record_table(extent, first_index, count);
+  }
+  std::vector<ExtentId> list_layered_extents() const override {
+    return get_index().get_layers().list_extents();
   }
   Task<Result<Block>> read_version(ExtentId extent, uint32_t index, Layer limit,
-                                   IoPriority priority) override {
-    return log_.read_block({{extent, index}, limit}, priority, {});
+                                   IoPriority priority, std::function<void()> on_start) override {
+    const VersionKey key{{extent, index}, limit};
+    return log_.is_enabled() ? log_.read_block(key, priority, std::move(on_start))
+                             : reader_.read_block(key, priority, std::move(on_start));
   }
-  Task<std::vector<Block>> read_versions(ExtentId extent, std::vector<uint32_t> indices,
-                                         Layer limit, IoPriority priority) override {
-    return log_.read_blocks(extent, std::move(indices), limit, priority, {});
+  Task<std::vector<std::optional<Block>>> read_versions(ExtentId extent,
+                                                        std::vector<VersionAddress> addresses,
+                                                        IoPriority priority,
+                                                        std::function<void()> on_start) override {
+    if (!log_.is_enabled()) {
+      return reader_.read_versions(extent, std::move(addresses), priority, std::move(on_start));
+    }
+    return log_.read_versions(extent, std::move(addresses), priority, std::move(on_start));
   }
   Task<Result<void>> write_lost_version(ExtentId extent, BlockInfo record,
                                         SpaceClass space_class) override {
@@ -185,10 +209,27 @@ class DiskStore final : public BlockStore {
   Task<Result<void>> erase_versions(ExtentId extent, std::vector<BlockInfo> records) override {
     return log_.run_after_frames({extent}, commit_erasures(extent, std::move(records)));
   }
+  Task<Result<void>> reclaim_versions(ExtentId extent) override {
+    JournalWriter& journal = metadata_.get_journal();
+    JournalPosition position = 0;
+    for (uint32_t index = 0, count = 1;; ++index, ++count) {
+      if (count % kReclaimedBlocksPerRound == 0) co_await yield_round();
+      const auto blocks = get_index().get_layers().get_extent_blocks(extent, index);
+      if (blocks.empty()) break;
+      index = blocks.front().first.index;
+      if (journal.is_backlogged()) {
+        EVAC_CO_TRY(co_await journal.commit(journal.get_appended_position()));
+      }
+      position = std::max(position, metadata_.reclaim_versions({extent, index}));
+    }
+    if (position == 0) co_return {};
+    co_return co_await journal.commit(position);
+  }
 
   Task<Result<void>> raise_floor(ExtentId extent, Version floor) override {
     if (floor <= get_index().get_floor(extent)) co_return {};
-    co_return co_await log_.run_after_frames({extent}, commit_floor(extent, floor));
+    EVAC_CO_TRY(co_await log_.run_after_frames({extent}, commit_floor(extent, floor)));
+    co_return co_await reclaim_versions(extent);
   }
   bool has_incomplete_write(ExtentId extent, Version highest_version,
                             std::optional<uint32_t> index) const override {

@@ -89,9 +89,7 @@ BlockInfo BlockWriter::Request::get_block_info(size_t block_position) const {
   if (kind == RequestKind::trim_range) {
     return {static_cast<uint32_t>(blocks[0].index + block_position), blocks[0].version};
   }
-  const Block& block = blocks[block_position];
-  return {block.index, block.version, block.data.empty() ? BlockState::zero : BlockState::data,
-          block.layer};
+  return describe_block(blocks[block_position]);
 }
 
 SlotClaim BlockWriter::Request::make_claim(const BlockInfo& block, uint32_t slot) const {

@@ -51,7 +51,11 @@ void LayerIndex::set_block(BlockKey key, const StoredVersion& head,
   data_block_count_ += totals.summary.data_block_count;
   ++totals.block_count;
   record_bytes_ += checkpoint_size;
-  blocks_.emplace(key, BlockLayers{head.layer, checkpoint_size, std::move(retained)});
+  const bool has_covering_trim = head.entry.is_trim_record() && !retained.empty();
+  totals.covering_trim_count += has_covering_trim ? 1 : 0;
+  covering_trim_count_ += has_covering_trim ? 1 : 0;
+  blocks_.emplace(key,
+                  BlockLayers{head.layer, checkpoint_size, has_covering_trim, std::move(retained)});
 }
 
 void LayerIndex::erase_block(BlockKey key) {
@@ -61,6 +65,8 @@ void LayerIndex::erase_block(BlockKey key) {
   data_block_count_ -= totals.summary.data_block_count;
   count_retained_versions(totals.summary, key.index, block->second.retained, -1);
   data_block_count_ += totals.summary.data_block_count;
+  totals.covering_trim_count -= block->second.has_covering_trim ? 1 : 0;
+  covering_trim_count_ -= block->second.has_covering_trim ? 1 : 0;
   if (--totals.block_count == 0) totals_.erase(key.extent);
   record_bytes_ -= block->second.checkpoint_size;
   blocks_.erase(block);
@@ -73,6 +79,16 @@ void LayerIndex::erase_extent(ExtentId extent) {
 RetainedSummary LayerIndex::get_summary(ExtentId extent) const {
   const auto found = totals_.find(extent);
   return found == totals_.end() ? RetainedSummary{} : found->second.summary;
+}
+
+uint32_t LayerIndex::get_covering_trim_count(ExtentId extent) const {
+  const auto found = totals_.find(extent);
+  return found == totals_.end() ? 0 : found->second.covering_trim_count;
+}
+
+std::vector<ExtentId> LayerIndex::list_extents() const {
+  const auto extents = std::views::keys(totals_);
+  return {extents.begin(), extents.end()};
 }
 
 std::vector<ExtentId> LayerIndex::list_corrupt_extents() const {

@@ -14,6 +14,8 @@ struct BlockLayers {
   Layer head_layer = Layer::base;
   /// The journal payload of the block in a checkpoint.
   uint32_t checkpoint_size = 0;
+  /// The head is a trim record above another record.
+  bool has_covering_trim = false;
   std::vector<StoredVersion> retained;
 };
 
@@ -37,7 +39,11 @@ class LayerIndex {
   void erase_extent(ExtentId extent);
 
   RetainedSummary get_summary(ExtentId extent) const;
+  std::vector<ExtentId> list_extents() const;
   std::vector<ExtentId> list_corrupt_extents() const;
+  /// Counts the heads that are trim records above another record, which no floor erases.
+  uint32_t get_covering_trim_count(ExtentId extent) const;
+  uint64_t get_covering_trim_count() const { return covering_trim_count_; }
   /// Counts only retained records.
   uint64_t get_data_block_count() const { return data_block_count_; }
   /// An upper bound of the journal payload that the blocks take in a checkpoint.
@@ -47,6 +53,7 @@ class LayerIndex {
   struct ExtentTotals {
     RetainedSummary summary;
     uint32_t block_count = 0;
+    uint32_t covering_trim_count = 0;
   };
 
   void erase_block(BlockKey key);
@@ -54,6 +61,7 @@ class LayerIndex {
   std::map<BlockKey, BlockLayers> blocks_;
   std::map<ExtentId, ExtentTotals> totals_;
   uint64_t data_block_count_ = 0;
+  uint64_t covering_trim_count_ = 0;
   uint64_t record_bytes_ = 0;
 };
 

@@ -203,7 +203,10 @@ Result<JournalPosition> Metadata::write_zero(const SlotClaim& write, SpaceClass 
 Result<void> Metadata::check_zero_space(VersionKey key, SpaceClass space_class) const {
   const auto [extent, index] = key.block;
   // The record that a trim retains keeps its index space.
-  if (index_.get_version(key).layer != key.limit) EVAC_TRY(check_index_space(kAllQuarters));
+  if (layer_table_->get_layers(extent.volume)
+          .needs_record(index_.get_version(key).layer, key.limit)) {
+    EVAC_TRY(check_index_space(kAllQuarters));
+  }
   return check_trim_space(extent, {index, index + 1}, space_class);
 }
 
@@ -282,10 +285,22 @@ JournalPosition Metadata::erase_version(ExtentId extent, const BlockInfo& record
   return queue_layer_change({.claim = {key, {record.version}}}, std::move(chain));
 }
 
+JournalPosition Metadata::reclaim_versions(BlockKey key) {
+  const VersionChain previous = get_latest_chain(key);
+  VersionChain chain = previous;
+  erase_unneeded_versions(chain, layer_table_->get_layers(key.extent.volume));
+  erase_leading_trims(chain, index_.get_floor(key.extent));
+  if (chain.size() == previous.size()) return 0;
+  return queue_layer_change({.claim = {key, {previous.back().entry.version}}}, std::move(chain));
+}
+
 Result<bool> Metadata::charge_if_new(VersionKey key, SpaceClass space_class) {
   const StoredVersion stored = index_.get_version(key);
-  if (stored.layer == key.limit && stored.entry.has_data()) return false;
   const ExtentId extent = key.block.extent;
+  if (stored.entry.has_data() &&
+      !layer_table_->get_layers(extent.volume).needs_record(stored.layer, key.limit)) {
+    return false;
+  }
   EVAC_TRY(check_index_space(space_class == SpaceClass::repair || space_.has_quota(extent)
                                  ? kAllQuarters
                                  : kDataQuarters));
@@ -420,6 +435,8 @@ JournalPosition Metadata::queue_put(const SlotClaim& claim, std::optional<Versio
   if (claim.layer != Layer::base || has_layers(claim.key)) {
     VersionChain chain = get_latest_chain(claim.key);
     insert_version(chain, {claim.layer, claim.entry, slot_version}, claim.replaced_version);
+    erase_unneeded_versions(chain, layer_table_->get_layers(claim.key.extent.volume),
+                            claim.entry.version);
     return queue_layer_change({.claim = claim, .slot_version = slot_version}, std::move(chain));
   }
   const auto [extent, index] = claim.key;

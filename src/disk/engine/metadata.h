@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "disk/engine/checkpoint_builder.h"
+#include "disk/engine/layer_store.h"
 #include "disk/engine/pending_writes.h"
 #include "disk/engine/record_table.h"
 #include "disk/engine/recovery.h"
@@ -75,6 +76,9 @@ class Metadata final : private JournalWriter::Source {
   Result<JournalPosition> write_lost(VersionKey key, Version version, SpaceClass space_class);
   /// Returns the position at which the block has no record of `record`'s layer and version.
   JournalPosition erase_version(ExtentId extent, const BlockInfo& record);
+  void set_layer_table(std::shared_ptr<const LayerTable> table) { layer_table_ = std::move(table); }
+  /// Implements LayerStore::reclaim_versions for one block. Returns 0 if it erases nothing.
+  JournalPosition reclaim_versions(BlockKey key);
 
   /// Returns the position at which the floor of `extent` is at least `floor`.
   Result<JournalPosition> raise_floor(ExtentId extent, Version floor);
@@ -158,6 +162,7 @@ class Metadata final : private JournalWriter::Source {
   uint32_t claim_count_ = 0;
   uint32_t logged_write_count_ = 0;
   LogState log_state_;
+  std::shared_ptr<const LayerTable> layer_table_ = std::make_shared<LayerTable>();
   bool reserves_cancellations_ = false;
   PendingWrites pending_writes_;
   std::deque<PendingFloor> pending_floors_;

@@ -31,6 +31,24 @@ void insert_version(VersionChain& chain, const StoredVersion& added, Version rep
   chain.insert(next, added);
 }
 
+void erase_unneeded_versions(VersionChain& chain, const VolumeLayers& layers,
+                             Version kept_version) {
+  size_t kept_count = 0;
+  for (size_t position = 0; position < chain.size(); ++position) {
+    if (position + 1 == chain.size() || chain[position].entry.version == kept_version ||
+        layers.needs_record(chain[position].layer, chain[position + 1].layer)) {
+      chain[kept_count++] = chain[position];
+    }
+  }
+  chain.resize(kept_count);
+}
+
+void erase_leading_trims(VersionChain& chain, Version floor) {
+  chain.erase(chain.begin(), std::ranges::find_if(chain, [&](const StoredVersion& stored) {
+                return stored.entry.has_data() || stored.entry.version > floor;
+              }));
+}
+
 LayerChange make_layer_change(uint32_t index, const VersionChain& previous,
                               const VersionChain& next) {
   std::span<const StoredVersion> erased = get_retained_versions(previous);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "disk/engine/entry_group.h"
+#include "map/volume_layers.h"
 
 namespace evac::store {
 
@@ -34,6 +35,13 @@ const StoredVersion* find_slot_owner(std::span<const StoredVersion> chain, uint3
 /// layers, and those from its own version up to `replaced_version`. Precondition: no other version
 /// in the layers up to its own is higher.
 void insert_version(VersionChain& chain, const StoredVersion& added, Version replaced_version = {});
+
+/// Erases the retained records that `layers` does not need, except one of `kept_version`.
+void erase_unneeded_versions(VersionChain& chain, const VolumeLayers& layers,
+                             Version kept_version = {});
+/// Erases the first records while they are trims up to `floor`. Any later one covers another
+/// record.
+void erase_leading_trims(VersionChain& chain, Version floor);
 
 /// A StoredVersion as the journal stores it.
 struct LayerRecord {

@@ -25,10 +25,10 @@ Task<void> expire_lease(BufferBudget::Lease& lease) {
 
 }  // namespace
 
-Task<Result<void>> BlockCopier::copy_blocks(DiskId source, std::vector<uint32_t> indices) {
+Task<Result<void>> BlockCopier::copy_blocks(DiskId source, std::vector<VersionAddress> addresses) {
   Result<void> result;
   const DiskId preferred_source = job_.preferred_source;
-  for (std::span<const uint32_t> remaining(indices); result && !remaining.empty();) {
+  for (std::span<const VersionAddress> remaining(addresses); result && !remaining.empty();) {
     if (job_.preferred_source != preferred_source) {
       result = make_error(ErrorCode::retry, "the source of extent={} has changed", extent_);
       break;
@@ -37,6 +37,16 @@ Task<Result<void>> BlockCopier::copy_blocks(DiskId source, std::vector<uint32_t>
   }
   co_await writes_.join();
   co_return write_status_ ? result : write_status_;
+}
+
+Task<Result<void>> BlockCopier::wait_for_layers(Revision revision) {
+  // A view that precedes an offered entry can lack the volume's record.
+  if (revision == Revision::none ||
+      co_await shard_.view.wait_for_revision(std::max(revision, observed_.revision))) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::retry, "map revision={} lacks the layers of revision={}",
+                       shard_.view.get_revision(), revision);
 }
 
 SpaceClass BlockCopier::get_space_class() const {
@@ -60,7 +70,8 @@ Result<void> BlockCopier::check_continuation() const {
   return write_status_;
 }
 
-Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32_t>& indices) {
+Task<Result<void>> BlockCopier::copy_batch(DiskId source,
+                                           std::span<const VersionAddress>& addresses) {
   // Any failure of the source is reported as such, so that this disk is not blamed for it.
   const auto blame_source = [&](const Error& error) {
     return make_error(ErrorCode::unavailable, "cannot read extent={} from {}: {}", extent_, source,
@@ -75,7 +86,8 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
   TaskScope lease_expiry;
   if (is_backlogged_) {
     const TimePoint deadline = get_now() + kBufferHoldTimeout;
-    lease = co_await buffers.acquire_lease(job_.priority, std::min(indices.size(), batch_blocks_));
+    lease =
+        co_await buffers.acquire_lease(job_.priority, std::min(addresses.size(), batch_blocks_));
     is_backlogged_ = get_now() >= deadline;
     lease_expiry.spawn(expire_lease(lease));
   }
@@ -83,17 +95,22 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
   // The source has sent its table, so its location is known.
   const RpcClient* route = shard_.directory.find_connection(source);
   EVAC_CHECK(route != nullptr);
-  const std::span requested = indices.first(std::min(indices.size(), batch_blocks_));
+  const std::span requested = addresses.first(std::min(addresses.size(), batch_blocks_));
   RemoteBatch batch(shard_.copy_target.get_link(route->get_address(), shard_.view.get_cluster().id,
                                                 shard_.copy_source.get_probe_clock()));
-  const Result<size_t> staged_count =
-      co_await batch.stage_blocks({{source, extent_, observed_.entry.epoch, observed_.revision},
-                                   {requested.begin(), requested.end()},
-                                   job_.priority,
-                                   /*batch_id=*/0,
-                                   shares_source() ? static_cast<uint32_t>(indices.size()) : 0});
+  FetchBlocksRequest request{
+      .header = {source, extent_, observed_.entry.epoch, observed_.revision},
+      .priority = job_.priority,
+      .shared_remaining_count = shares_source() ? static_cast<uint32_t>(addresses.size()) : 0};
+  for (const auto [index, limit] : requested) {
+    request.indices.push_back(index);
+    request.limits.push_back(limit);
+  }
+  const Result<size_t> staged_count = co_await batch.stage_blocks(std::move(request));
   if (!staged_count) co_return blame_source(staged_count.error());
-  const std::span all_indices = std::exchange(indices, indices.subspan(*staged_count));
+  // The blocks that the source has reclaimed since its table are then not missed.
+  EVAC_CO_TRY(co_await wait_for_layers(batch.get_layers_revision()));
+  const std::span all_addresses = std::exchange(addresses, addresses.subspan(*staged_count));
 
   lease_expiry.cancel_all();
   const bool is_rotational = disk_.store->get_device().get_properties().is_rotational;
@@ -120,10 +137,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
     if (is_yielding_) break;
   }
   // The rest is given up, because other copies need the buffers of the source.
-  if (batch.get_remaining_count() > 0) {
-    indices = all_indices.subspan(std::ranges::find(all_indices, batch.get_next_index()) -
-                                  all_indices.begin());
-  }
+  if (batch.get_remaining_count() > 0) addresses = all_addresses.subspan(batch.get_next_position());
   co_return {};
 }
 

@@ -14,13 +14,15 @@ class BlockCopier {
               SynchronizationJob& job)
       : shard_(shard), disk_(disk), extent_(extent), observed_(observed), job_(job) {}
 
-  /// Fetches `indices` in order and stores them durably, except those that `source` cannot read.
+  /// Fetches `addresses` in order and stores them durably, except those that `source` cannot read.
   /// Fails with ErrorCode::retry if the job is paused, has no waiter or prefers another source, and
   /// with ErrorCode::unavailable if `source` fails.
-  Task<Result<void>> copy_blocks(DiskId source, std::vector<uint32_t> indices);
+  Task<Result<void>> copy_blocks(DiskId source, std::vector<VersionAddress> addresses);
   Task<Result<void>> store_blocks(std::vector<Block> blocks);
   /// Fails if the job is paused, has no waiter or could not write.
   Result<void> check_continuation() const;
+  /// Waits until the shard's view has the volume's layers of a source that has reported `revision`.
+  Task<Result<void>> wait_for_layers(Revision revision);
   SpaceClass get_space_class() const;
   bool is_new_member() const { return !contains_disk(observed_.entry.current, disk_.id); }
 
@@ -28,8 +30,8 @@ class BlockCopier {
   bool is_planned() const { return is_more_urgent(IoPriority::repair, job_.priority); }
   /// True if another new member needs the same blocks, and writes wait for both.
   bool shares_source() const;
-  /// Removes a prefix from `indices`, and returns when its writes have started.
-  Task<Result<void>> copy_batch(DiskId source, std::span<const uint32_t>& indices);
+  /// Removes a prefix from `addresses`, and returns when its writes have started.
+  Task<Result<void>> copy_batch(DiskId source, std::span<const VersionAddress>& addresses);
   void adjust_batch_size(size_t pulled_count, Duration pull_time);
   Task<void> write_part(std::vector<Block> blocks, BufferBudget::Lease lease);
 

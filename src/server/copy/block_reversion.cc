@@ -13,17 +13,22 @@ Task<bool> wait_for_next_revision(ShardView& view) {
   return view.wait_for_revision(Revision{std::to_underlying(view.get_revision()) + 1});
 }
 
-/// Returns nothing if no member can supply `version` of the block at `index`.
+/// Returns nothing if no member can supply `version` at `address`.
 Task<std::optional<Block>> fetch_version(const SynchronizationContext& context,
-                                         const TableSet& tables, uint32_t index, Version version) {
+                                         const TableSet& tables, VersionAddress address,
+                                         Version version) {
+  const auto [index, limit] = address;
   const ObservedEntry& observed = context.observed;
   for (const auto& [source, table] : tables.get_tables()) {
-    const BlockInfo block = table.get_block(index);
+    const BlockInfo block = table.get_block(index, limit);
     if (block.version != version) continue;
-    if (block.state == BlockState::zero) co_return Block{index, version};
+    if (block.state == BlockState::zero) {
+      co_return Block{.index = index, .version = version, .layer = block.layer};
+    }
     const ReplicaHeader header{source, context.replica.extent, observed.entry.epoch,
                                observed.revision};
     FetchBlocksRequest request{header, {index}, IoPriority::repair};
+    request.limits = {limit};
     const auto fetched = co_await context.shard.directory.call(std::move(request));
     if (fetched && !fetched->blocks.empty() && fetched->blocks[0].version == version &&
         is_intact(fetched->blocks[0])) {
@@ -47,13 +52,16 @@ Task<Result<void>> revert_corrupt_blocks(const SynchronizationContext& context,
   HostedDisk& disk = context.disk;
   Replica& replica = context.replica;
   const ExtentId extent = replica.extent;
-  if (disk.store->get_summary(extent).corrupt_block_count == 0) co_return {};
+  if (!disk.store->get_summary(extent).has_corrupt_block()) co_return {};
   for (const BlockInfo& reported : tables.get_tables().at(disk.id).response.blocks) {
-    const BlockInfo local = context.get_local_block(reported.index);
+    const VersionAddress address{reported.index,
+                                 tables.get_layers().round_up_limit(reported.layer)};
+    const BlockInfo local = context.get_local_block(address);
     if (local.state != BlockState::corrupt || local.version != reported.version) continue;
-    const auto floor = tables.get_quorum(context.observed.entry, local.index).get_read_floor();
+    const auto floor =
+        tables.get_quorum(context.observed.entry, address.index, address.limit).get_read_floor();
     if (!floor || *floor >= local.version) continue;
-    std::optional<Block> block = co_await fetch_version(context, tables, local.index, *floor);
+    std::optional<Block> block = co_await fetch_version(context, tables, address, *floor);
     if (!block) continue;
     // Without a controller, the replica would stay unverified.
     if (!is_reverting(replica) && !co_await wait_for_next_revision(context.shard.view)) break;
@@ -92,12 +100,16 @@ Task<Result<void>> revert_disproved_blocks(const SynchronizationContext& context
       disk.id, extent, blocks.size());
   const auto revert_block = [&](size_t position) -> Task<Result<void>> {
     const BlockInfo& disproved = blocks[position];
-    std::optional<Block> block = Block{disproved.index};
-    // A hole would have the version of the floor, and so replace an older block of the others.
-    if (disk.store->get_summary(extent).version_floor != Version{}) {
-      const Version version = tables.get_quorum(observed.entry, block->index).get_highest_version();
-      block = co_await fetch_version(context, tables, block->index, version);
+    if (disk.store->get_version_floor(extent) == Version{}) {
+      disk.start_reversion(replica, disproved.version);
+      co_return co_await disk.store->erase_versions(extent, std::vector(1, disproved));
     }
+    // A hole would have the version of the floor, and so replace an older block of the others.
+    const VersionAddress address{disproved.index,
+                                 tables.get_layers().round_up_limit(disproved.layer)};
+    std::optional<Block> block = co_await fetch_version(
+        context, tables, address,
+        tables.get_quorum(observed.entry, address.index, address.limit).get_highest_version());
     if (!block) {
       co_return make_error(ErrorCode::unavailable, "no member supplies block_index={} of extent={}",
                            disproved.index, extent);

@@ -6,7 +6,7 @@
 
 namespace evac {
 
-/// A block that a synchronizing replica lacks or cannot read.
+/// A block that a synchronizing replica lacks or cannot read at one limit.
 struct MissingBlock {
   /// True if a replica whose state is `local` needs nothing from the remaining sources.
   bool is_obtained(const BlockInfo& local) const;
@@ -20,7 +20,7 @@ struct MissingBlock {
     BlockInfo block;
   };
 
-  uint32_t index = 0;
+  VersionAddress address;
   Version floor;
   /// The peers that hold an acceptable version, in the order in which they are tried.
   boost::container::small_vector<Source, 3> sources;
@@ -32,7 +32,7 @@ struct MissingBlock {
 /// `is_exhaustive` selects SynchronizationQuorum::get_exhaustive_floor.
 Task<std::vector<MissingBlock>> find_missing_blocks(
     const ExtentEntry& entry, const TableSet& tables,
-    const std::function<BlockInfo(uint32_t)>& get_local_block, const DiskList& source_order,
+    const std::function<BlockInfo(VersionAddress)>& get_local_block, const DiskList& source_order,
     bool is_exhaustive);
 
 }  // namespace evac

@@ -27,14 +27,21 @@ bool does_cutover_reduce_copies(const ExtentEntry& entry, const MissingBlock& bl
          std::ranges::count_if(entry.get_write_set(), is_added);
 }
 
-SpaceNeed classify_block(const HostedDisk& disk, const Replica& replica, const TableSet& tables,
+SpaceNeed classify_block(const SynchronizationContext& context, const TableSet& tables,
                          const MissingBlock& block) {
-  const BlockInfo local = disk.store->get_block_info(replica.extent, block.index);
-  if (local.state != BlockState::zero || block.sources[0].block.state == BlockState::zero)
+  const HostedDisk& disk = context.disk;
+  const Replica& replica = context.replica;
+  const BlockInfo local = context.get_local_block(block.address);
+  const BlockInfo& offered = block.sources[0].block;
+  if (offered.state == BlockState::zero ||
+      (local.state != BlockState::zero &&
+       !context.get_layers().needs_record(local.layer, offered.layer))) {
     return SpaceNeed::none;
+  }
   // A saved version stays saved only if every new member takes it.
   if (!contains_disk(replica.entry.current, disk.id)) return SpaceNeed::required;
-  const SynchronizationQuorum quorum = tables.get_quorum(replica.entry, block.index);
+  const SynchronizationQuorum quorum =
+      tables.get_quorum(replica.entry, block.address.index, block.address.limit);
   if (!quorum.find_answer(disk.id)->is_verified) {
     // A write that a set without this disk has saved would keep two copies after the cutover.
     const auto lacks_disk = [&](const ReplicaSet& disks) { return !contains_disk(disks, disk.id); };
@@ -54,26 +61,26 @@ SpaceNeed classify_block(const HostedDisk& disk, const Replica& replica, const T
 
 }  // namespace
 
-Result<CopySpace> reserve_copy_space(HostedDisk& disk, const Replica& replica,
-                                     const TableSet& tables, SpaceClass space_class,
+Result<CopySpace> reserve_copy_space(const SynchronizationContext& context, const TableSet& tables,
+                                     SpaceClass space_class,
                                      std::vector<MissingBlock>& missing_blocks) {
   std::map<SpaceNeed, std::vector<MissingBlock*>> groups;
   for (MissingBlock& block : missing_blocks)
-    groups[classify_block(disk, replica, tables, block)].push_back(&block);
+    groups[classify_block(context, tables, block)].push_back(&block);
   groups.erase(SpaceNeed::none);
 
   CopySpace space;
   for (const auto& [need, blocks] : groups) {
-    auto reservation =
-        disk.store->reserve_space(replica.extent, static_cast<uint32_t>(blocks.size()),
-                                  need == SpaceNeed::refused ? SpaceClass::client : space_class);
+    auto reservation = context.disk.store->reserve_space(
+        context.replica.extent, static_cast<uint32_t>(blocks.size()),
+        need == SpaceNeed::refused ? SpaceClass::client : space_class);
     if (reservation || need == SpaceNeed::required) {
       space.reservations.push_back(EVAC_TRY(std::move(reservation)));
       continue;
     }
     if (need == SpaceNeed::unverified) {
       space.status = std::unexpected(reservation.error());
-      for (const MissingBlock* block : blocks) space.unverified_blocks.insert(block->index);
+      for (const MissingBlock* block : blocks) space.unverified_blocks.insert(block->address.index);
     }
     for (MissingBlock* block : blocks) block->sources.clear();
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "server/copy/copy_plan.h"
-#include "server/hosted_disk.h"
+#include "server/copy/synchronization_context.h"
 
 namespace evac {
 
@@ -16,8 +16,8 @@ struct CopySpace {
 
 /// Reserves space of `space_class` for `missing_blocks`, and erases those from the list that do not
 /// fit and are not required; see "Full disks" in docs/synchronization.md.
-Result<CopySpace> reserve_copy_space(HostedDisk& disk, const Replica& replica,
-                                     const TableSet& tables, SpaceClass space_class,
+Result<CopySpace> reserve_copy_space(const SynchronizationContext& context, const TableSet& tables,
+                                     SpaceClass space_class,
                                      std::vector<MissingBlock>& missing_blocks);
 
 }  // namespace evac

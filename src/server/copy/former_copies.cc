@@ -17,10 +17,21 @@ constexpr size_t kBlocksInParallel = 8;
 /// A hung member must not delay the other extents for longer.
 constexpr Duration kTableTimeout = 2s;
 
+/// Returns the records of `count` blocks from `first_index` for which `store` has bytes.
+std::vector<BlockInfo> list_stored_records(const BlockStore& store, ExtentId extent,
+                                           uint32_t first_index, uint32_t count) {
+  std::vector<BlockInfo> records = store.get_record_table(extent, first_index, count);
+  std::erase_if(records, [&](const BlockInfo& record) {
+    return !store.has_slot(extent, record.index, record.layer);
+  });
+  return records;
+}
+
 std::set<uint32_t> list_stored_indices(const BlockStore& store, ExtentId extent) {
   std::set<uint32_t> indices;
-  for (const BlockInfo& block : store.get_table(extent, 0, store.get_superblock().extent_blocks)) {
-    if (store.has_slot(extent, block.index)) indices.insert(block.index);
+  for (const BlockInfo& record :
+       list_stored_records(store, extent, 0, store.get_superblock().extent_blocks)) {
+    indices.insert(record.index);
   }
   return indices;
 }
@@ -68,7 +79,8 @@ class Restoration {
 
   Task<void> collect_tables(uint32_t block_count) {
     ReplicaRound round(shard_.directory, extent_, observed_);
-    tables_.request_tables(round, observed_.entry.get_members(), {.block_count = block_count});
+    tables_.request_tables(round, observed_.entry.get_members(),
+                           {.block_count = block_count, .includes_retained = true});
     const TimePoint deadline = get_now() + kTableTimeout;
     while (!round.get_pending_disks().empty()) {
       const bool has_floor = tables_.get_quorum(observed_.entry).get_read_floor().has_value();
@@ -82,14 +94,16 @@ class Restoration {
 
   /// Returns true if a member has read a version that reads return from its medium. A table proves
   /// nothing, because it shows damage only after a read by the present process.
-  Task<bool> read_back_block(uint32_t index) {
-    const Version floor = tables_.get_quorum(observed_.entry, index).get_synchronization_floor();
+  Task<bool> read_back_block(uint32_t index, Layer limit) {
+    const Version floor =
+        tables_.get_quorum(observed_.entry, index, limit).get_synchronization_floor();
     for (const auto& [member, table] : tables_.get_tables()) {
-      const BlockInfo block = table.get_block(index);
+      const BlockInfo block = table.get_block(index, limit);
       if (block.version < floor || block.state == BlockState::corrupt) continue;
       if (block.state == BlockState::zero) co_return true;
       FetchBlocksRequest request{make_header(member), {index}, IoPriority::repair};
       request.reads_back_journal = true;
+      request.limits = {limit};
       const auto fetched = co_await shard_.directory.call(std::move(request));
       if (fetched && !fetched->blocks.empty() && is_intact(fetched->blocks[0])) co_return true;
     }
@@ -98,16 +112,16 @@ class Restoration {
 
   /// Sends only a version that a member already has, because a takeover can have discarded any
   /// other. Returns false if there is no such member, or the block is unreadable.
-  Task<bool> send_block(uint32_t index) {
-    const Version version = disk_.store->get_block_info(extent_, index).version;
+  Task<bool> send_block(BlockInfo record) {
     DiskList members;
     for (const auto& [member, table] : tables_.get_tables()) {
-      if (table.get_block(index).version == version) members.push_back(member);
+      if (table.get_block(record.index, record.layer).version == record.version)
+        members.push_back(member);
     }
     if (members.empty()) co_return false;
     const Result<Block> block =
-        co_await disk_.store->read_block(extent_, index, IoPriority::repair);
-    if (!block || block->version != version) co_return false;
+        co_await disk_.store->read_version(extent_, record.index, record.layer, IoPriority::repair);
+    if (!block || block->version != record.version) co_return false;
     for (const DiskId member : members) {
       AcceptBlockRequest request{
           .header = make_header(member), .block = *block, .is_restoration = true};
@@ -118,10 +132,18 @@ class Restoration {
   }
 
   Task<Result<void>> restore_block(uint32_t index) {
-    if (copy_->accepted_indices.contains(index) || co_await read_back_block(index)) {
-      copy_->unread_indices.erase(index);
-      copy_->retained_indices.erase(index);
-    } else if (co_await send_block(index)) {
+    bool is_read = true;
+    bool is_restorable = true;
+    for (const BlockInfo& record : list_stored_records(*disk_.store, extent_, index, 1)) {
+      if (copy_->accepted_indices.contains(index) ||
+          co_await read_back_block(index, tables_.get_layers().round_up_limit(record.layer))) {
+        continue;
+      }
+      is_read = false;
+      if (!co_await send_block(record)) is_restorable = false;
+    }
+    if (is_read) copy_->unread_indices.erase(index);
+    if (is_restorable) {
       copy_->retained_indices.erase(index);
     } else if (copy_->retained_indices.insert(index).second) {
       log_message(LogLevel::warning,
@@ -145,7 +167,7 @@ bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision r
   const auto& [extent, entry] = update;
   const bool is_former_copy =
       entry && !entry->is_unconfirmed && contains_disk(entry->former_holders, disk.id) &&
-      disk.store->get_summary(extent).data_block_count > 0 &&
+      disk.store->get_summary(extent).count_stored_blocks() > 0 &&
       (!entry->has_member(disk.id) || has_former_membership(disk, extent, *entry));
   if (is_former_copy) {
     std::shared_ptr<FormerCopy>& copy = disk.former_copies[extent];

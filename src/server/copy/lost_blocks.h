@@ -12,7 +12,7 @@ Result<void> check_missing_blocks(const SynchronizationContext& context,
                                   const std::vector<MissingBlock>& blocks, bool is_exhaustive);
 
 /// Stores the versions of the unreadable ones of `blocks` without data, or adds the local block to
-/// Replica::retained_blocks. Precondition: no member is left to ask.
+/// Replica::kept_blocks. Precondition: no member is left to ask.
 Task<Result<void>> store_lost_blocks(const SynchronizationContext& context,
                                      const std::vector<MissingBlock>& blocks,
                                      SpaceClass space_class);

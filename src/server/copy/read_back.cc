@@ -25,7 +25,7 @@ Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& repli
   co_await round.wait_for_responses();
   const bool has_silent_target = tables.get_tables().size() < targets.size();
   const std::vector<uint32_t> freed_indices = tables.get_written_indices();
-  for (const BlockInfo& block : disk.store->get_table(replica.extent, 0, block_count)) {
+  for (const BlockInfo& block : disk.store->get_record_table(replica.extent, 0, block_count)) {
     if (block.state == BlockState::data &&
         (has_silent_target || std::ranges::binary_search(freed_indices, block.index))) {
       replica.unread_blocks[block.index] = true;
@@ -35,19 +35,27 @@ Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& repli
 }
 
 Task<Result<uint32_t>> read_back_blocks(HostedDisk& disk, Replica& replica,
-                                        const BlockCopier& copier, SynchronizationJob& job) {
+                                        const BlockCopier& copier, SynchronizationJob& job,
+                                        const std::set<VersionAddress>& lost_records) {
   const IoPriority priority = job.priority;
   std::vector<bool>& unread_blocks = replica.unread_blocks;
   if (std::ranges::none_of(unread_blocks, std::identity())) co_return 0;
   BlockStore& store = *disk.store;
   const ReadBackMark mark = EVAC_CO_TRY(co_await store.start_read_back());
-  std::vector<uint32_t> indices;
-  for (const BlockInfo& block : store.get_table(replica.extent, 0, unread_blocks.size())) {
-    if (block.state != BlockState::zero && unread_blocks[block.index])
-      indices.push_back(block.index);
+  std::vector<VersionAddress> addresses;
+  std::vector<uint16_t> unread_counts(unread_blocks.size());
+  for (const BlockInfo& record : store.get_record_table(replica.extent, 0, unread_blocks.size())) {
+    if (record.state == BlockState::zero || !unread_blocks[record.index] ||
+        lost_records.contains({record.index, record.layer})) {
+      continue;
+    }
+    addresses.push_back({record.index, record.layer});
+    ++unread_counts[record.index];
   }
+  for (const auto [index, limit] : lost_records) unread_blocks[index] = unread_counts[index] > 0;
+  const auto mark_read = [&](uint32_t index) { unread_blocks[index] = --unread_counts[index] > 0; };
   uint32_t corrupt_count = 0;
-  std::span<const uint32_t> remaining(indices);
+  std::span<const VersionAddress> remaining(addresses);
   for (bool is_last_pass = false; !is_last_pass;) {
     EVAC_CO_TRY(copier.check_continuation());
     const std::span batch = remaining.first(std::min(remaining.size(), kReadBackPassBlocks));
@@ -63,22 +71,24 @@ Task<Result<uint32_t>> read_back_blocks(HostedDisk& disk, Replica& replica,
     }
     // A bad sector stalls the disk, which can change the epoch and so cancel this job. The read
     // must still mark the block, or every later job would stall the disk again.
-    const std::vector<uint32_t> intact_indices = co_await run_shielded(
+    const std::vector<bool> are_intact = co_await run_shielded(
         disk.maintenance,
         store.read_back_blocks(replica.extent, {batch.begin(), batch.end()}, priority));
     job.read_back_block_count += batch.size();
-    for (const uint32_t index : intact_indices) unread_blocks[index] = false;
-    if (!intact_indices.empty()) disk.last_copy_time = get_now();
-    for (const uint32_t index : batch) {
-      if (!unread_blocks[index]) continue;
-      if (store.get_block_info(replica.extent, index).state == BlockState::corrupt) {
+    for (size_t position = 0; position < batch.size(); ++position) {
+      if (are_intact[position]) mark_read(batch[position].index);
+    }
+    if (std::ranges::any_of(are_intact, std::identity())) disk.last_copy_time = get_now();
+    for (size_t position = 0; const auto [index, limit] : batch) {
+      if (are_intact[position++]) continue;
+      if (store.get_version_info(replica.extent, index, limit).state == BlockState::corrupt) {
         ++corrupt_count;
-      } else if (!co_await store.read_block(replica.extent, index, priority)) {
+      } else if (!co_await store.read_version(replica.extent, index, limit, priority)) {
         // The second read excludes a corrupt block that a client has replaced since.
         co_return make_error(ErrorCode::io_error, "{} cannot read back extent={} block_index={}",
                              disk.id, replica.extent, index);
       }
-      unread_blocks[index] = false;
+      mark_read(index);
     }
   }
   if (corrupt_count > 0) disk.degraded.notify_all();

@@ -11,8 +11,9 @@ Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& repli
 
 /// Reads the journal and the `unread_blocks` of `replica` from the medium for `job`, and returns
 /// how many are corrupt. Fails with ErrorCode::io_error if the disk cannot tell, and like `copier`
-/// if the job must stop. A further call continues where this one ended.
+/// if the job must stop. A further call continues where this one ended. It skips `lost_records`.
 Task<Result<uint32_t>> read_back_blocks(HostedDisk& disk, Replica& replica,
-                                        const BlockCopier& copier, SynchronizationJob& job);
+                                        const BlockCopier& copier, SynchronizationJob& job,
+                                        const std::set<VersionAddress>& lost_records);
 
 }  // namespace evac

@@ -12,11 +12,15 @@ Task<Result<size_t>> RemoteBatch::stage_blocks(FetchBlocksRequest request) {
   request.batch_id = id_;
   auto response = EVAC_CO_TRY(co_await link_.get_connection().call(request));
   if (response.status.is_stale) co_return make_error(ErrorCode::retry, "the entry is outdated");
-  const auto is_unrequested = [&](const Block& block) {
-    return std::ranges::find(request.indices, block.index) == request.indices.end();
-  };
+  for (size_t position = 0;
+       position < request.indices.size() && request_positions_.size() < response.blocks.size();
+       ++position) {
+    const Block& block = response.blocks[request_positions_.size()];
+    const auto [index, limit] = request.get_address(position);
+    if (block.index == index && block.layer <= limit) request_positions_.push_back(position);
+  }
   if (response.deferred_count >= request.indices.size() ||
-      std::ranges::any_of(response.blocks, is_unrequested) ||
+      request_positions_.size() < response.blocks.size() ||
       std::ranges::any_of(response.staged_positions,
                           [&](uint32_t position) { return position >= response.blocks.size(); })) {
     co_return make_error(ErrorCode::corrupt, "batch_id={} does not match its request", id_);
@@ -24,6 +28,7 @@ Task<Result<size_t>> RemoteBatch::stage_blocks(FetchBlocksRequest request) {
   blocks_ = std::move(response.blocks);
   needs_data_.resize(blocks_.size());
   for (const uint32_t position : response.staged_positions) needs_data_[position] = true;
+  layers_revision_ = response.status.layers_revision;
   is_staged_ = true;
   co_return request.indices.size() - response.deferred_count;
 }

@@ -24,8 +24,10 @@ class RemoteBatch {
   Task<Result<size_t>> stage_blocks(FetchBlocksRequest request);
   /// Returns the number of readable blocks that have not been pulled.
   size_t get_remaining_count() const { return blocks_.size() - pulled_count_; }
-  /// Returns the index of the first of them.
-  uint32_t get_next_index() const { return blocks_[pulled_count_].index; }
+  /// Returns the position of the first of them in the request.
+  size_t get_next_position() const { return request_positions_[pulled_count_]; }
+  /// Returns that of the source's response.
+  Revision get_layers_revision() const { return layers_revision_; }
   /// Returns the next blocks, at least one, with their checksums verified.
   Task<Result<std::vector<Block>>> pull_blocks(PullOptions options);
 
@@ -42,6 +44,9 @@ class RemoteBatch {
   std::vector<Block> blocks_;
   /// Whether the data of each of `blocks_` has to be pulled.
   std::vector<bool> needs_data_;
+  /// The first position in the request that each of `blocks_` can answer.
+  std::vector<size_t> request_positions_;
+  Revision layers_revision_ = Revision::none;
   size_t pulled_count_ = 0;
   uint32_t requested_bytes_ = 0;
   Result<void> status_;

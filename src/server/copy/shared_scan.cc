@@ -10,17 +10,34 @@ constexpr size_t kMaximumLeadBlocks = 8 * BufferBudget::kBatchBlocks;
 
 }  // namespace
 
+Task<std::vector<Block>> read_requested_blocks(const FetchBlocksRequest& request, size_t count,
+                                               BlockStore& store) {
+  const ExtentId extent = request.header.extent;
+  std::vector<VersionAddress> addresses(count);
+  for (size_t position = 0; position < count; ++position) {
+    addresses[position] = request.get_address(position);
+  }
+  std::vector<Block> blocks;
+  blocks.reserve(count);
+  for (std::optional<Block>& block :
+       co_await store.read_versions(extent, std::move(addresses), request.priority)) {
+    // A copy would store a hole as zeros at the floor, which can outrank data in a higher layer.
+    if (block && (request.limits.empty() ||
+                  !is_hole(describe_block(*block), store.get_version_floor(extent)))) {
+      blocks.push_back(*std::move(block));
+    }
+  }
+  co_return blocks;
+}
+
 Task<SourceBatch> read_source_batch(const FetchBlocksRequest& request, BufferBudget& budget,
                                     BlockStore& store, std::function<bool()> is_abandoned) {
   SourceBatch batch;
   batch.lease = std::make_shared<BufferBudget::Lease>(
       co_await budget.acquire_lease(request.priority, request.indices.size()));
   if (is_abandoned && is_abandoned()) co_return batch;
-  std::vector<uint32_t> indices = request.indices;
-  indices.resize(std::min(indices.size(), BufferBudget::get_block_count(*batch.lease)));
-  batch.index_count = indices.size();
-  batch.blocks =
-      co_await store.read_blocks(request.header.extent, std::move(indices), request.priority);
+  batch.index_count = std::min(request.indices.size(), BufferBudget::get_block_count(*batch.lease));
+  batch.blocks = co_await read_requested_blocks(request, batch.index_count, store);
   co_return batch;
 }
 
@@ -73,12 +90,13 @@ bool SharedScan::is_idle() const {
 SourceBatch SharedScan::find_prefix(const FetchBlocksRequest& request,
                                     const BlockStore& store) const {
   SourceBatch prefix;
-  for (const uint32_t index : request.indices) {
-    const auto block = std::ranges::find(last_batch_.blocks, index, &Block::index);
-    if (block == last_batch_.blocks.end() ||
-        block->version != store.get_block_info(request.header.extent, index).version) {
-      break;
-    }
+  for (size_t position = 0; position < request.indices.size(); ++position) {
+    const auto [index, limit] = request.get_address(position);
+    const Version version = store.get_version_info(request.header.extent, index, limit).version;
+    const auto block = std::ranges::find_if(last_batch_.blocks, [&](const Block& read) {
+      return read.index == index && read.version == version;
+    });
+    if (block == last_batch_.blocks.end()) break;
     prefix.blocks.push_back(*block);
     prefix.lease = last_batch_.lease;
   }

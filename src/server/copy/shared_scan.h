@@ -18,6 +18,10 @@ struct SourceBatch {
   std::shared_ptr<BufferBudget::Lease> lease;
 };
 
+/// Reads the first `count` blocks of `request`, and returns those that its response includes.
+Task<std::vector<Block>> read_requested_blocks(const FetchBlocksRequest& request, size_t count,
+                                               BlockStore& store);
+
 /// Reads a prefix of `request.indices` once `budget` has buffers for it, unless `is_abandoned`
 /// then returns true.
 Task<SourceBatch> read_source_batch(const FetchBlocksRequest& request, BufferBudget& budget,

@@ -1,5 +1,7 @@
 #include "server/copy/source_selector.h"
 
+#include <ranges>
+
 namespace evac {
 namespace {
 
@@ -7,7 +9,7 @@ namespace {
 const MissingBlock::Source* find_untried_source(const SynchronizationContext& context,
                                                 const MissingBlock& block) {
   const bool is_done = block.tried_count == block.sources.size() ||
-                       block.is_obtained(context.get_local_block(block.index));
+                       block.is_obtained(context.get_local_block(block.address));
   return is_done ? nullptr : &block.sources[block.tried_count];
 }
 
@@ -21,24 +23,33 @@ std::optional<DiskId> find_next_source(const SynchronizationContext& context,
 
 /// Copies the blocks whose next source is `source`, in the order of their position on it.
 Task<Result<void>> copy_from_source(const SynchronizationContext& context, DiskId source,
-                                    const TableSet::Table& table, BlockCopier& copier,
+                                    const TableSet& tables, BlockCopier& copier,
                                     std::vector<MissingBlock>& blocks) {
-  EVAC_CO_TRY(co_await store_zero_blocks(context, copier, blocks));
-  std::vector<uint32_t> positions;
+  EVAC_CO_TRY(co_await store_zero_blocks(context, tables, copier, blocks));
+  const TableSet::Table& table = tables.get_tables().at(source);
+  std::vector<std::pair<uint32_t, VersionAddress>> records;
   for (MissingBlock& block : blocks) {
     const MissingBlock::Source* next = find_untried_source(context, block);
     if (next == nullptr || next->disk != source || next->block.state == BlockState::zero) continue;
     ++block.tried_count;
-    positions.push_back(table.positions.at(block.index));
-    context.set_unread(block.index, true);
+    const auto [index, limit] = block.address;
+    records.emplace_back(table.find_position(index, limit), block.address);
+    context.set_unread(index, true);
   }
-  std::ranges::sort(positions);
-  std::vector<uint32_t> indices;
-  indices.reserve(positions.size());
-  for (const uint32_t position : positions) {
-    indices.push_back(table.response.blocks[position].index);
-  }
-  co_return co_await copier.copy_blocks(source, std::move(indices));
+  std::ranges::sort(records);
+  const auto addresses = std::views::values(records);
+  co_return co_await copier.copy_blocks(source, {addresses.begin(), addresses.end()});
+}
+
+/// Appends the local records that a peer's hole of `version` at `address` outranks, lowest first.
+void list_outranked_records(const SynchronizationContext& context, VersionAddress address,
+                            Version version, std::vector<BlockInfo>& records) {
+  std::vector<BlockInfo> local =
+      context.disk.store->get_record_table(context.replica.extent, address.index, 1);
+  std::ranges::sort(local, {}, &BlockInfo::layer);
+  std::ranges::copy_if(local, std::back_inserter(records), [&](const BlockInfo& record) {
+    return record.layer <= address.limit && record.version < version;
+  });
 }
 
 }  // namespace
@@ -62,8 +73,7 @@ Task<Result<void>> copy_from_sources(const SynchronizationContext& context, cons
                                      BlockCopier& copier, std::vector<MissingBlock>& blocks) {
   Result<void> source_status;
   while (const std::optional<DiskId> source = find_next_source(context, blocks)) {
-    Result<void> result = co_await copy_from_source(
-        context, *source, tables.get_tables().at(*source), copier, blocks);
+    Result<void> result = co_await copy_from_source(context, *source, tables, copier, blocks);
     if (result) continue;
     if (result.error().code != ErrorCode::unavailable) co_return result;
     source_status = std::move(result);
@@ -71,16 +81,30 @@ Task<Result<void>> copy_from_sources(const SynchronizationContext& context, cons
   co_return source_status;
 }
 
-Task<Result<void>> store_zero_blocks(const SynchronizationContext& context, BlockCopier& copier,
-                                     std::vector<MissingBlock>& blocks) {
+Task<Result<void>> store_zero_blocks(const SynchronizationContext& context, const TableSet& tables,
+                                     BlockCopier& copier, std::vector<MissingBlock>& blocks) {
   std::vector<Block> zero_blocks;
+  std::vector<BlockInfo> erased_records;
   for (MissingBlock& block : blocks) {
     const MissingBlock::Source* next = find_untried_source(context, block);
     if (next == nullptr || next->block.state != BlockState::zero) continue;
     ++block.tried_count;
-    zero_blocks.push_back({block.index, next->block.version});
+    const BlockInfo& zeros = next->block;
+    // Zeros at the floor would replace the data with a lower version in a higher layer.
+    if (is_hole(zeros, tables.get_highest_floor()) && tables.has_layers(zeros.index)) {
+      list_outranked_records(context, block.address, zeros.version, erased_records);
+      // The replica reaches the version with the floor, which follows the copy.
+      block.floor = {};
+      block.tried_count = block.sources.size();
+      continue;
+    }
+    zero_blocks.push_back({.index = zeros.index, .version = zeros.version, .layer = zeros.layer});
   }
-  return copier.store_blocks(std::move(zero_blocks));
+  if (!erased_records.empty()) {
+    EVAC_CO_TRY(co_await context.disk.store->erase_versions(context.replica.extent,
+                                                            std::move(erased_records)));
+  }
+  co_return co_await copier.store_blocks(std::move(zero_blocks));
 }
 
 }  // namespace evac

@@ -15,8 +15,9 @@ DiskList rank_sources(const SynchronizationContext& context, const TableSet& tab
 Task<Result<void>> copy_from_sources(const SynchronizationContext& context, const TableSet& tables,
                                      BlockCopier& copier, std::vector<MissingBlock>& blocks);
 
-/// Stores those of `blocks` whose next source holds zeros.
-Task<Result<void>> store_zero_blocks(const SynchronizationContext& context, BlockCopier& copier,
-                                     std::vector<MissingBlock>& blocks);
+/// Stores those of `blocks` whose next source holds zeros, or erases their records if that source
+/// has a hole.
+Task<Result<void>> store_zero_blocks(const SynchronizationContext& context, const TableSet& tables,
+                                     BlockCopier& copier, std::vector<MissingBlock>& blocks);
 
 }  // namespace evac

@@ -37,13 +37,13 @@ Task<Result<void>> Synchronization::run() {
   }
   EVAC_CO_TRY(co_await complete_reversion(context_));
   EVAC_CO_TRY(co_await copy_from_peers());
-  replica.retained_blocks.clear();
+  replica.kept_blocks.clear();
   std::erase_if(replica.accepted_losses, [&](const auto& loss) {
     return context_.get_local_block(loss.first).state != BlockState::corrupt;
   });
   record_verification();
   EVAC_CO_TRY(co_await verify_copies());
-  if (disk.store->get_summary(replica.extent).corrupt_block_count > 0) {
+  if (disk.store->get_summary(replica.extent).has_corrupt_block()) {
     const DiskList holders = collector_.list_unresponsive_members();
     context_.job.possible_holders.emplace(holders.begin(), holders.end());
   }
@@ -61,9 +61,12 @@ Task<Result<void>> Synchronization::copy_from_peers() {
   EVAC_CO_TRY(context_.disk.store->reserve_space(extent, 0, copier_.get_space_class()));
   if (context_.get_extent_blocks() > kSmallExtentBlocks) {
     EVAC_CO_TRY(co_await collector_.collect_summaries());
-    if (collector_.has_matching_digests()) co_return {};
+    if (collector_.has_matching_digests()) {
+      co_return co_await copier_.wait_for_layers(tables_.get_layers_revision());
+    }
   }
   EVAC_CO_TRY(co_await collector_.collect_whole_tables());
+  EVAC_CO_TRY(co_await copier_.wait_for_layers(tables_.get_layers_revision()));
   EVAC_CO_TRY(co_await revert_disproved_blocks(context_, tables_));
   EVAC_CO_TRY(co_await copy_missing_blocks(false));
   EVAC_CO_TRY(co_await revert_corrupt_blocks(context_, tables_));
@@ -87,7 +90,7 @@ Task<Result<void>> Synchronization::copy_missing_blocks(bool is_exhaustive) {
       rank_sources(context_, tables_), is_exhaustive);
   if (missing_blocks_.empty()) co_return {};
   // The trims can free the space that the other blocks need.
-  EVAC_CO_TRY(co_await store_zero_blocks(context_, copier_, missing_blocks_));
+  EVAC_CO_TRY(co_await store_zero_blocks(context_, tables_, copier_, missing_blocks_));
   const auto reservations = EVAC_CO_TRY(reserve_space());
   const Result<void> result =
       co_await copy_from_sources(context_, tables_, copier_, missing_blocks_);
@@ -101,7 +104,7 @@ Task<Result<void>> Synchronization::copy_missing_blocks(bool is_exhaustive) {
 Result<std::vector<std::unique_ptr<BlockStore::Reservation>>> Synchronization::reserve_space() {
   HostedDisk& disk = context_.disk;
   Replica& replica = context_.replica;
-  auto result = reserve_copy_space(disk, replica, tables_, select_space_class(), missing_blocks_);
+  auto result = reserve_copy_space(context_, tables_, select_space_class(), missing_blocks_);
   // A verified replica needs no space for the writes that it has refused.
   if ((!result || !result->status) && disk.restore_verification(replica)) {
     return make_error(ErrorCode::retry, "{} has lost no block of extent={}", disk.id,
@@ -137,7 +140,7 @@ Task<Result<void>> Synchronization::resolve_unreadable_blocks() {
 
 bool Synchronization::has_all_versions() const {
   return std::ranges::all_of(missing_blocks_, [&](const MissingBlock& block) {
-    return context_.get_local_block(block.index).version >= block.floor;
+    return context_.get_local_block(block.address).version >= block.floor;
   });
 }
 
@@ -155,15 +158,15 @@ void Synchronization::record_verification() {
 Task<Result<void>> Synchronization::verify_copies() {
   co_await mark_freed_blocks(context_.shard, context_.disk, context_.replica, context_.observed);
   // No peer has supplied an intact copy of these blocks.
+  std::set<VersionAddress> lost_records;
   for (const MissingBlock& block : missing_blocks_) {
-    if (context_.get_local_block(block.index).state == BlockState::corrupt) {
-      context_.set_unread(block.index, false);
-    }
+    const BlockInfo local = context_.get_local_block(block.address);
+    if (local.state == BlockState::corrupt) lost_records.insert({local.index, local.layer});
   }
   uint32_t corrupt_count = 0;
   if (needs_read_back(context_)) {
-    corrupt_count = EVAC_CO_TRY(
-        co_await read_back_blocks(context_.disk, context_.replica, copier_, context_.job));
+    corrupt_count = EVAC_CO_TRY(co_await read_back_blocks(context_.disk, context_.replica, copier_,
+                                                          context_.job, lost_records));
   }
   if (corrupt_count == 0) {
     context_.replica.synchronized_epoch = context_.observed.entry.epoch;

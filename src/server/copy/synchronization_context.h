@@ -8,8 +8,11 @@ namespace evac {
 /// What the steps of one synchronization share. They are cancelled when the replica's epoch
 /// changes, so `observed` stays its entry.
 struct SynchronizationContext {
-  BlockInfo get_local_block(uint32_t index) const {
-    return disk.store->get_block_info(replica.extent, index);
+  const VolumeLayers& get_layers() const { return shard.view.get_layers(replica.extent.volume); }
+  /// If the snapshot of the limit has been deleted, it returns what the next one reads.
+  BlockInfo get_local_block(VersionAddress address) const {
+    return disk.store->get_version_info(replica.extent, address.index,
+                                        get_layers().round_up_limit(address.limit));
   }
   uint32_t get_extent_blocks() const { return shard.view.get_cluster().extent_blocks; }
   bool is_new_member() const { return !contains_disk(observed.entry.current, disk.id); }

@@ -27,7 +27,7 @@ Task<Result<void>> TableCollector::collect_whole_tables() {
   CopyTarget& target = context_.shard.copy_target;
   TaskScope permit_holder;
   if (std::ranges::any_of(tables_.get_tables(), [](const auto& element) {
-        return element.second.response.summary.data_block_count > kLargeTableBlocks;
+        return element.second.response.summary.count_stored_blocks() > kLargeTableBlocks;
       })) {
     if (context_.is_new_member() && context_.job.priority != IoPriority::critical) {
       co_await target.wait_for_start();
@@ -43,7 +43,8 @@ Task<Result<void>> TableCollector::collect_tables(uint32_t block_count) {
   tables_ = {};
   ReplicaRound round(context_.shard.directory, replica.extent, context_.observed);
   const GetTableRequest request{.block_count = block_count,
-                                .peer_start_revision = replica.get_peer_start_revision()};
+                                .peer_start_revision = replica.get_peer_start_revision(),
+                                .includes_retained = block_count > 0};
   tables_.request_tables(round, entry.get_members(), request);
   while (!round.get_pending_disks().empty() && !round.get_redirect()) {
     const bool can_proceed = !waits_for_stragglers_ && has_sufficient_tables();
@@ -106,13 +107,15 @@ Task<void> TableCollector::relay_table_requests(GetTableRequest request) {
 
 bool TableCollector::has_matching_digests() const {
   const ExtentSummary& local = tables_.get_tables().at(context_.disk.id).response.summary;
-  if (local.corrupt_block_count > 0 || local.version_floor < tables_.get_highest_floor()) {
+  if (local.has_corrupt_block() || local.version_floor < tables_.get_highest_floor()) {
     return false;
   }
   Quorum matching(context_.observed.entry);
   bool do_all_match = true;
   for (const auto& [disk, table] : tables_.get_tables()) {
-    const bool does_match = table.response.summary.digest == local.digest;
+    const ExtentSummary& summary = table.response.summary;
+    const bool does_match =
+        summary.digest == local.digest && summary.retained.digest == local.retained.digest;
     if (does_match) matching.record_answer(make_answer(disk, table.response.status));
     do_all_match &= does_match;
   }

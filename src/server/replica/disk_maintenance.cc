@@ -8,6 +8,7 @@
 #include "server/replica/full_replica_eviction.h"
 #include "server/replica/scrubber.h"
 #include "server/replica/trim_reclaimer.h"
+#include "server/replica/version_reclaimer.h"
 
 namespace evac {
 namespace {
@@ -127,6 +128,7 @@ Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   tasks.spawn(synchronize_degraded_replicas(shard, disk));
   tasks.spawn(restore_from_former_copies(shard, disk));
   tasks.spawn(reclaim_trim_records(shard, disk));
+  tasks.spawn(reclaim_retained_versions(shard, disk));
   tasks.spawn(evict_full_replicas(shard, disk));
   tasks.spawn(clear_salvage_mark(disk));
   tasks.spawn(verify_expedited_replicas(shard, disk));

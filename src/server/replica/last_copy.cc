@@ -11,17 +11,16 @@ bool is_leaving(const HostedDisk& disk, const Replica& replica) {
 
 }  // namespace
 
-bool is_block_retained(const BlockStore& store, const Replica& replica, const BlockInfo& block) {
-  const auto accepted = replica.accepted_losses.find(block.index);
-  return store.has_slot(replica.extent, block.index) &&
+bool is_block_kept(const BlockStore& store, const Replica& replica, const BlockInfo& block) {
+  const auto accepted = replica.accepted_losses.find({block.index, block.layer});
+  return store.has_slot(replica.extent, block.index, block.layer) &&
          (accepted == replica.accepted_losses.end() || accepted->second != block.version);
 }
 
-void mask_retained_blocks(std::span<BlockInfo> table, const HostedDisk& disk,
-                          const Replica& replica) {
+void mask_kept_blocks(std::span<BlockInfo> table, const HostedDisk& disk, const Replica& replica) {
   if (!is_leaving(disk, replica)) return;
   for (BlockInfo& block : table) {
-    if (block.state == BlockState::corrupt && is_block_retained(*disk.store, replica, block)) {
+    if (block.state == BlockState::corrupt && is_block_kept(*disk.store, replica, block)) {
       block.state = BlockState::data;
     }
   }
@@ -30,18 +29,20 @@ void mask_retained_blocks(std::span<BlockInfo> table, const HostedDisk& disk,
 size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks) {
   size_t block_count = 0;
   for (const auto& [extent, replica] : disk.replicas) {
-    std::vector<BlockInfo> blocks = replica->retained_blocks;
+    std::vector<BlockInfo> blocks = replica->kept_blocks;
     // The extents of a draining disk do not all move at once.
     const bool will_leave = is_leaving(disk, *replica) || disk.instruction.is_flagged;
-    if (will_leave && disk.store->get_summary(extent).corrupt_block_count > 0) {
+    if (will_leave && disk.store->get_summary(extent).has_corrupt_block()) {
       std::ranges::copy_if(
-          disk.store->get_table(extent, 0, extent_blocks), std::back_inserter(blocks),
+          disk.store->get_record_table(extent, 0, extent_blocks), std::back_inserter(blocks),
           [](const BlockInfo& block) { return block.state == BlockState::corrupt; });
     }
     if (blocks.empty()) continue;
     log_message(LogLevel::warning, "giving up blocks: disk={} extent={} block_count={}", disk.id,
                 extent, blocks.size());
-    for (const BlockInfo& block : blocks) replica->accepted_losses[block.index] = block.version;
+    for (const BlockInfo& block : blocks) {
+      replica->accepted_losses[{block.index, block.layer}] = block.version;
+    }
     block_count += blocks.size();
   }
   for (const auto& [extent, copy] : disk.former_copies) {

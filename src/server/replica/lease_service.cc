@@ -17,11 +17,14 @@ uint32_t count_new_blocks(const RequestTarget& target, const LeaseSpaceRequest& 
       request.header.generation < target.shard->view.get_generation(target.extent.volume)) {
     return 0;
   }
+  const VolumeLayers& layers = target.shard->view.get_layers(target.extent.volume);
   uint32_t new_count = 0;
   for (uint32_t offset = 0; offset < request.block_count; ++offset) {
     const BlockInfo block =
         target.disk->store->get_block_info(target.extent, request.first_index + offset);
-    new_count += block.state == BlockState::zero && block.version < request.version ? 1 : 0;
+    const bool needs_space =
+        block.state == BlockState::zero || layers.needs_record(block.layer, request.layer);
+    new_count += needs_space && block.version < request.version ? 1 : 0;
   }
   return new_count;
 }

@@ -22,13 +22,13 @@ bool ReadAheadCache::make_room() {
   return true;
 }
 
-Task<void> ReadAheadCache::prefetch_blocks(HostedDisk& disk, ExtentId extent, uint32_t first_index,
+Task<void> ReadAheadCache::prefetch_blocks(HostedDisk& disk, ExtentId extent, VersionAddress first,
                                            uint32_t block_count) {
   const auto loaded = std::make_shared<Signal>();
-  std::vector<uint32_t> indices;
-  for (uint32_t index = first_index; index < first_index + block_count; ++index) {
+  std::vector<VersionAddress> addresses;
+  for (uint32_t index = first.index; index < first.index + block_count; ++index) {
     const Key key{disk.id, extent, index};
-    const BlockInfo stored = disk.store->get_block_info(extent, index);
+    const BlockInfo stored = disk.store->get_version_info(extent, index, first.limit);
     if (const auto found = entries_.find(key); found != entries_.end()) {
       if (found->second.loaded || found->second.block.version == stored.version) continue;
       entries_.erase(found);
@@ -38,15 +38,15 @@ Task<void> ReadAheadCache::prefetch_blocks(HostedDisk& disk, ExtentId extent, ui
     Entry& entry = entries_[key];
     entry.key = key;
     entry.loaded = loaded;
-    indices.push_back(index);
+    addresses.push_back({index, first.limit});
   }
-  if (indices.empty()) co_return;
+  if (addresses.empty()) co_return;
   const std::pair queue(disk.id, extent.volume);
   const ScopeExit end_loading([&] {
     const auto last = last_prefetches_.find(queue);
     if (last != last_prefetches_.end() && last->second == loaded) last_prefetches_.erase(last);
-    for (const uint32_t index : indices) {
-      const auto found = entries_.find({disk.id, extent, index});
+    for (const VersionAddress& address : addresses) {
+      const auto found = entries_.find({disk.id, extent, address.index});
       if (found->second.loaded) entries_.erase(found);
     }
     loaded->notify_all();
@@ -55,11 +55,13 @@ Task<void> ReadAheadCache::prefetch_blocks(HostedDisk& disk, ExtentId extent, ui
   if (const std::shared_ptr<Signal> previous = std::exchange(last_prefetches_[queue], loaded)) {
     co_await previous->wait();
   }
-  for (Block& block : co_await disk.store->read_blocks(extent, indices, IoPriority::client)) {
+  for (std::optional<Block>& block :
+       co_await disk.store->read_versions(extent, addresses, IoPriority::client)) {
+    if (!block) continue;
     // A view would keep the whole device request in memory, which the budget does not count.
-    block.data = Buffer::copy_from(block.data.get_span());
-    Entry& entry = entries_.at({disk.id, extent, block.index});
-    entry.block = std::move(block);
+    block->data = Buffer::copy_from(block->data.get_span());
+    Entry& entry = entries_.at({disk.id, extent, block->index});
+    entry.block = *std::move(block);
     entry.loaded = nullptr;
     entry.load_time = get_now();
     loaded_entries_.push_back(entry);
@@ -67,13 +69,13 @@ Task<void> ReadAheadCache::prefetch_blocks(HostedDisk& disk, ExtentId extent, ui
 }
 
 Task<std::vector<Block>> ReadAheadCache::read_blocks(HostedDisk& disk, ExtentId extent,
-                                                     uint32_t first_index, BlockRange range,
+                                                     VersionAddress first, BlockRange range,
                                                      std::function<void()> on_start) {
   BlockStore& store = *disk.store;
   std::vector<Block> blocks;
-  std::vector<uint32_t> missing_indices;
+  std::vector<VersionAddress> missing;
   for (uint32_t position = 0; position < range.count_blocks(); ++position) {
-    const uint32_t index = first_index + position;
+    const uint32_t index = first.index + position;
     auto found = entries_.find({disk.id, extent, index});
     if (found != entries_.end() && found->second.loaded) {
       const std::shared_ptr<Signal> loaded = found->second.loaded;
@@ -81,28 +83,29 @@ Task<std::vector<Block>> ReadAheadCache::read_blocks(HostedDisk& disk, ExtentId 
       found = entries_.find({disk.id, extent, index});
     }
     if (found == entries_.end() || found->second.loaded) {
-      missing_indices.push_back(index);
+      missing.push_back({index, first.limit});
       continue;
     }
-    const BlockInfo stored = store.get_block_info(extent, index);
+    const BlockInfo stored = store.get_version_info(extent, index, first.limit);
     const bool is_current = stored.version == found->second.block.version;
     if (is_current) {
       blocks.push_back(found->second.block);
     } else {
-      missing_indices.push_back(index);
+      missing.push_back({index, first.limit});
     }
     const BlockRange part = range.get_part(position);
     if (!is_current || part.offset + part.length == kBlockSize) entries_.erase(found);
   }
 
-  if (missing_indices.size() == 1) {
-    Result<Block> block = co_await store.read_block(extent, missing_indices[0], IoPriority::client,
-                                                    std::move(on_start));
+  if (missing.size() == 1) {
+    Result<Block> block = co_await store.read_version(extent, missing[0].index, first.limit,
+                                                      IoPriority::client, std::move(on_start));
     if (block) blocks.push_back(*std::move(block));
-  } else if (!missing_indices.empty()) {
-    std::ranges::move(co_await store.read_blocks(extent, std::move(missing_indices),
-                                                 IoPriority::client, std::move(on_start)),
-                      std::back_inserter(blocks));
+  } else if (!missing.empty()) {
+    for (std::optional<Block>& block : co_await store.read_versions(
+             extent, std::move(missing), IoPriority::client, std::move(on_start))) {
+      if (block) blocks.push_back(*std::move(block));
+    }
   }
   co_return blocks;
 }

@@ -14,11 +14,11 @@ class ReadAheadCache {
   explicit ReadAheadCache(const ShardState& shard) : shard_(shard) {}
 
   /// Reads those data blocks of the range that are not cached, as far as the budget allows.
-  Task<void> prefetch_blocks(HostedDisk& disk, ExtentId extent, uint32_t first_index,
+  Task<void> prefetch_blocks(HostedDisk& disk, ExtentId extent, VersionAddress first,
                              uint32_t block_count);
   /// Like BlockStore::read_blocks for the blocks of `range`, but in any order. A block leaves the
   /// cache when its last byte is read.
-  Task<std::vector<Block>> read_blocks(HostedDisk& disk, ExtentId extent, uint32_t first_index,
+  Task<std::vector<Block>> read_blocks(HostedDisk& disk, ExtentId extent, VersionAddress first,
                                        BlockRange range, std::function<void()> on_start);
 
  private:

@@ -91,6 +91,7 @@ Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRange
 
   BlockStore& store = *target.disk->store;
   const ExtentId extent = request.header.extent;
+  const Layer limit = request.header.limit;
   response.is_rotational = store.get_device().get_properties().is_rotational;
   response.status.is_verified =
       target.replica->get_trust().are_blocks_verified(request.index, block_count);
@@ -103,7 +104,7 @@ Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRange
   if (!request.is_version_only) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());
     blocks = co_await read.run_read(read_ahead_.read_blocks(
-        *target.disk, extent, request.index, request.range, read.make_start_callback()));
+        *target.disk, extent, {request.index, limit}, request.range, read.make_start_callback()));
     response.is_cancelled = read.is_cancelled();
     if (!response.is_cancelled) ++target.disk->client_request_count;
     EVAC_CO_TRY(target.revalidate());
@@ -122,7 +123,8 @@ Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRange
                                   slice_block(std::move(block), request.range.get_part(position))};
   }
   for (uint32_t index = request.index; BlockAnswer & answer : response.answers) {
-    if (!answer.has_content) answer.block = {index, store.get_block_info(extent, index).version};
+    if (!answer.has_content)
+      answer.block = {index, store.get_version_info(extent, index, limit).version};
     if (request.detail != ReadDetail::none) {
       answer.ballot_state =
           get_ballot_state(shard_.view, *target.disk, *target.replica, index, answer.block.version);
@@ -141,7 +143,8 @@ Task<Result<PrefetchBlocksRequest::Response>> ReadService::prefetch_blocks(
   if (!target.is_stale() && target.replica->get_trust().is_verified()) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());
     ++target.disk->client_request_count;
-    co_await read_ahead_.prefetch_blocks(*target.disk, target.extent, request.first_index,
+    co_await read_ahead_.prefetch_blocks(*target.disk, target.extent,
+                                         {request.first_index, request.header.limit},
                                          request.block_count);
   }
   co_return PrefetchBlocksRequest::Response{target.make_status()};

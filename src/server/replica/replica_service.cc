@@ -26,13 +26,13 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
 Task<Result<CheckExtentRequest::Response>> ReplicaService::check_extent(
     const CheckExtentRequest& request) {
   const RequestTarget target = EVAC_CO_TRY(co_await admit_request(shard_, request.header));
-  std::vector<uint32_t> corrupt_indices;
+  std::vector<BlockInfo> corrupt_blocks;
   if (!target.is_stale()) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());
-    corrupt_indices = co_await scrub_extent(shard_, *target.disk, request.header.extent);
+    corrupt_blocks = co_await scrub_extent(shard_, *target.disk, request.header.extent);
     EVAC_CO_TRY(target.check_serving());
   }
-  co_return CheckExtentRequest::Response{target.make_status(), std::move(corrupt_indices)};
+  co_return CheckExtentRequest::Response{target.make_status(), std::move(corrupt_blocks)};
 }
 
 Task<Result<ListExtentsRequest::Response>> ReplicaService::list_extents(

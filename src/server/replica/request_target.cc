@@ -34,6 +34,11 @@ Result<void> validate_blocks(const ShardView& view, uint32_t first_index, size_t
 Task<Result<RequestTarget>> admit_request(ShardState& shard, const ReplicaHeader& header,
                                           const RpcPeer* peer) {
   EVAC_CO_TRY(co_await wait_for_view(shard, header));
+  // The sender can know a snapshot before this shard does.
+  if (header.limit != kHeadLimit && peer != nullptr) {
+    co_await shard.view.wait_for_layer(header.extent.volume,
+                                       Layer{std::to_underlying(header.limit) + 1});
+  }
   RequestTarget target{&shard, &header, header.extent,
                        EVAC_CO_TRY(find_serving_disk(shard, header.disk))};
   EVAC_CO_TRY(check_former_copy(*target.disk, header.extent));
@@ -81,7 +86,9 @@ ReplicaStatus RequestTarget::make_current_status() const {
           .generation = shard->view.get_generation(extent.volume),
           .recorded_generation = shard->view.get_recorded_generation(extent.volume),
           .is_synchronizing = replica->is_synchronizing(),
-          .is_nearly_full = disk->store->get_usage().is_nearly_full()};
+          .is_nearly_full = disk->store->get_usage().is_nearly_full(),
+          .has_boundary = shard->view.get_layers(extent.volume).has_boundary(header->limit),
+          .layers_revision = shard->view.get_layers_revision(extent.volume)};
 }
 
 ReplicaStatus RequestTarget::make_status() const {

@@ -29,6 +29,7 @@ Task<Result<RepairBlockRequest::Response>> ResolutionService::repair_block(
   FetchBlocksRequest fetch{request.header, {request.index}, IoPriority::repair};
   fetch.header.disk = request.source;
   fetch.header.generation = Generation::none;
+  fetch.header.limit = kHeadLimit;
   fetch.header.volume_name = EVAC_CO_TRY(observe_volume_name(shard_.view, request.header, *peer));
   const auto fetched = EVAC_CO_TRY(co_await shard_.directory.call(std::move(fetch)));
   EVAC_CO_TRY(target.check_serving());
@@ -100,7 +101,8 @@ Task<Result<AcceptBlockRequest::Response>> ResolutionService::accept_block(
   EVAC_CO_TRY(check_intact(request.block));
   const Block& block = request.block;
   if (!request.is_restoration ||
-      target.disk->store->get_block_info(target.extent, block.index).version != block.version) {
+      target.disk->store->get_version_info(target.extent, block.index, block.layer).version !=
+          block.version) {
     EVAC_CO_TRY(check_write_back(shard_.view, *target.disk, *target.replica, block));
   }
   Task<Result<ReplicaStatus>> write =

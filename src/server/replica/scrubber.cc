@@ -96,7 +96,8 @@ class Scrubber {
   void list_pending_extents() {
     for (const ExtentId extent : disk_.store->list_extents()) {
       if (extent < progress_.next_extent) continue;
-      pending_.push_back({extent, disk_.store->get_summary(extent).data_block_count * kBlockSize});
+      pending_.push_back(
+          {extent, disk_.store->get_summary(extent).count_stored_blocks() * kBlockSize});
       pending_bytes_ += pending_.back().size_bytes;
     }
   }
@@ -128,14 +129,16 @@ class Scrubber {
     }
     const PendingExtent pending = pending_.front();
     const double rate = compute_pass_rate();
-    const auto unreadable_indices = co_await scrub_extent(shard_, disk_, pending.extent, [&] {
+    const auto unreadable_blocks = co_await scrub_extent(shard_, disk_, pending.extent, [&] {
       is_urgent_ |= count_damage(disk_) > damage_before_pass_;
       return std::max(
           {is_urgent_ ? kUrgentBytesPerSecond : kMinimumBytesPerSecond, get_nominal_rate(), rate});
     });
-    progress_.has_unchecked_block |= std::ranges::any_of(unreadable_indices, [&](uint32_t index) {
-      return disk_.store->get_block_info(pending.extent, index).state == BlockState::data;
-    });
+    progress_.has_unchecked_block |=
+        std::ranges::any_of(unreadable_blocks, [&](const BlockInfo& block) {
+          return disk_.store->get_version_info(pending.extent, block.index, block.layer).state ==
+                 BlockState::data;
+        });
     pending_.pop_front();
     pending_bytes_ -= pending.size_bytes;
     progress_.next_extent = {pending.extent.volume, pending.extent.index + 1};
@@ -169,12 +172,13 @@ class Scrubber {
 
 }  // namespace
 
-Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& disk, ExtentId extent,
-                                         std::function<double()> get_bytes_per_second) {
+Task<std::vector<BlockInfo>> scrub_extent(const ShardState& shard, HostedDisk& disk,
+                                          ExtentId extent,
+                                          std::function<double()> get_bytes_per_second) {
   std::vector<BlockInfo> table =
-      disk.store->get_table(extent, 0, shard.view.get_cluster().extent_blocks);
+      disk.store->get_record_table(extent, 0, shard.view.get_cluster().extent_blocks);
   std::erase_if(table, [](const BlockInfo& block) { return block.state == BlockState::zero; });
-  std::vector<uint32_t> corrupt_indices;
+  std::vector<BlockInfo> unreadable_blocks;
   const size_t batch_blocks =
       get_bytes_per_second ? std::clamp(static_cast<size_t>(get_bytes_per_second() / kBlockSize),
                                         kPacedBatchBlocks, kUnpacedBatchBlocks)
@@ -182,9 +186,9 @@ Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& di
   // The batches after a slow one make up for it.
   TimePoint end_time = get_now();
   for (size_t first = 0; first < table.size(); first += batch_blocks) {
-    std::vector<uint32_t> indices;
+    std::vector<VersionAddress> addresses;
     for (size_t index = first; index < std::min(first + batch_blocks, table.size()); ++index) {
-      indices.push_back(table[index].index);
+      addresses.push_back({table[index].index, table[index].layer});
     }
     if (get_bytes_per_second) {
       const TimePoint deadline = get_now() + kMaximumCopyDelay;
@@ -192,18 +196,21 @@ Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& di
            end_time = get_now()) {
         co_await sleep_for(kIdleInterval);
       }
-      const auto byte_count = static_cast<double>(indices.size() * kBlockSize);
+      const auto byte_count = static_cast<double>(addresses.size() * kBlockSize);
       end_time += from_seconds(byte_count / get_bytes_per_second());
     }
-    for (const Block& block :
-         co_await disk.store->read_blocks(extent, indices, IoPriority::scrub)) {
-      std::erase(indices, block.index);
+    size_t position = first;
+    for (const std::optional<Block>& block :
+         co_await disk.store->read_versions(extent, std::move(addresses), IoPriority::scrub)) {
+      if (!block) {
+        unreadable_blocks.push_back(table[position]);
+        disk.degraded.notify_all();
+      }
+      ++position;
     }
-    if (!indices.empty()) disk.degraded.notify_all();
-    corrupt_indices.insert(corrupt_indices.end(), indices.begin(), indices.end());
     if (get_bytes_per_second) co_await sleep_until(end_time);
   }
-  co_return corrupt_indices;
+  co_return unreadable_blocks;
 }
 
 Task<Result<uint32_t>> scrub_metadata(BlockStore& store) {

@@ -6,10 +6,11 @@
 
 namespace evac {
 
-/// Reads every block of an extent at the lowest priority, and returns the indices of the corrupt
-/// ones. `get_bytes_per_second`, if set, limits the rate.
-Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& disk, ExtentId extent,
-                                         std::function<double()> get_bytes_per_second = {});
+/// Reads every record of an extent at the lowest priority, and returns the unreadable ones.
+/// `get_bytes_per_second`, if set, limits the rate.
+Task<std::vector<BlockInfo>> scrub_extent(const ShardState& shard, HostedDisk& disk,
+                                          ExtentId extent,
+                                          std::function<double()> get_bytes_per_second = {});
 
 /// Reads every copy of the superblock and the journal, rewrites the damaged pages, and returns
 /// their number.

@@ -24,7 +24,7 @@ Result<void> validate_shared_write(const RequestTarget& target, const SharedWrit
                            is_trim ? UINT32_MAX : kMaximumRangeBlocks));
   for (uint32_t index = request.first_index; const Block& block : request.blocks) {
     if (request.blocks.size() != request.block_count || block.index != index++ ||
-        block.version != request.version) {
+        block.version != request.version || block.layer != Layer::base) {
       return make_error(ErrorCode::invalid_argument,
                         "the blocks do not match first_index={} block_count={} version={}",
                         request.first_index, request.block_count, request.version);

@@ -5,6 +5,7 @@
 #include "server/replica/block_promise.h"
 #include "server/replica/last_copy.h"
 #include "server/replica/request_target.h"
+#include "server/replica/version_table.h"
 
 namespace evac {
 namespace {
@@ -81,17 +82,20 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   if (request.block_count > 0) {
     const uint32_t block_count = std::min(
         request.block_count, shard_.view.get_cluster().extent_blocks - request.first_index);
-    if (request.accepts_ranges) {
-      RangeTable table = store.get_range_table(target.extent, request.first_index, block_count);
-      response.blocks = std::move(table.blocks);
-      response.zero_ranges = std::move(table.zero_ranges);
-    } else {
-      response.blocks = store.get_table(target.extent, request.first_index, block_count);
-    }
+    RangeTable table = make_version_table(store, request, block_count);
+    response.blocks = std::move(table.blocks);
+    response.zero_ranges = std::move(table.zero_ranges);
     response.status.is_verified =
         target.replica->get_trust().are_blocks_verified(request.first_index, block_count);
   }
-  mask_retained_blocks(response.blocks, *target.disk, *target.replica);
+  const VolumeLayers& layers = shard_.view.get_layers(target.extent.volume);
+  if (request.includes_retained) response.layers = layers;
+  if (request.base_limit) {
+    response.status.has_boundary =
+        (response.status.has_boundary || request.header.limit == kHeadLimit) &&
+        layers.has_boundary(*request.base_limit);
+  }
+  mask_kept_blocks(response.blocks, *target.disk, *target.replica);
   co_return response;
 }
 
@@ -106,6 +110,10 @@ Task<Result<FetchBlocksRequest::Response>> SynchronizationService::fetch_blocks(
     co_return make_error(ErrorCode::invalid_argument, "block count={} exceeds {}",
                          request.indices.size(), maximum_count);
   }
+  if (!request.limits.empty() && request.limits.size() != request.indices.size()) {
+    co_return make_error(ErrorCode::invalid_argument, "limit count={} differs from block count={}",
+                         request.limits.size(), request.indices.size());
+  }
   for (const uint32_t index : request.indices) EVAC_CO_TRY(validate_index(shard_.view, index));
   if (target.is_stale()) co_return FetchBlocksRequest::Response{target.make_status()};
 
@@ -119,8 +127,15 @@ Task<Result<FetchBlocksRequest::Response>> SynchronizationService::fetch_blocks(
     response = EVAC_CO_TRY(co_await shard_.copy_source.stage_batch(request, peer, store));
   } else {
     if (request.reads_back_journal) EVAC_CO_TRY(co_await store.read_back_journal(request.priority));
-    response.blocks =
-        co_await store.read_blocks(request.header.extent, request.indices, request.priority);
+    response.blocks = co_await read_requested_blocks(request, request.indices.size(), store);
+    // In Layer::base, a ballot or a write-back of a hole would replace the records that a replica
+    // with an earlier view still serves to a snapshot.
+    for (Block& block : response.blocks) {
+      if (request.header.limit == kHeadLimit &&
+          is_hole(describe_block(block), store.get_version_floor(target.extent))) {
+        block.layer = shard_.view.get_layers(target.extent.volume).head;
+      }
+    }
     EVAC_CO_TRY(target.revalidate());
   }
   EVAC_CO_TRY(target.check_serving());

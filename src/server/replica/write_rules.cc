@@ -4,13 +4,13 @@ namespace evac {
 
 Version get_write_fence(const HostedDisk& disk, const Replica& replica) {
   // A recovered map can lack the fence.
-  return std::max(replica.entry.fence.version,
-                  disk.store->get_summary(replica.extent).version_floor);
+  return std::max(replica.entry.fence.version, disk.store->get_version_floor(replica.extent));
 }
 
 Result<void> WriteRules::check_admission() const {
   EVAC_TRY(check_generation());
   EVAC_TRY(check_write_fence());
+  EVAC_TRY(check_layer());
   return check_version_order();
 }
 
@@ -50,6 +50,15 @@ Result<void> WriteRules::check_version_order() const {
                     "write refused: version={} is below the stored version={}, as after a "
                     "snapshot of the client was restored; reconnect to write",
                     version, get_stored_version());
+}
+
+/// Only a delayed repetition of an acknowledged write, or a restored client, has a sealed layer.
+Result<void> WriteRules::check_layer() const {
+  if (!shard.view.get_layers(replica.extent.volume).is_sealed(request.block.layer)) return {};
+  return make_error(
+      ErrorCode::fenced,
+      "write refused: layer={} belongs to a snapshot of volume={}; reconnect to write",
+      request.block.layer, replica.extent.volume);
 }
 
 }  // namespace evac

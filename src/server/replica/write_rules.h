@@ -23,6 +23,7 @@ struct WriteRules {
   Version get_stored_version() const;
   Result<void> check_write_fence() const;
   Result<void> check_version_order() const;
+  Result<void> check_layer() const;
 };
 
 }  // namespace evac

@@ -40,8 +40,14 @@ Task<Result<void>> check_writer(ShardView& view, const RpcPeer& peer,
   const VolumeId id = request.header.extent.volume;
   const Generation generation = request.header.generation;
   EVAC_CO_TRY(co_await confirm_generation(view, id, generation));
+  if (view.find_ownership(id) == nullptr) co_return {};
+  // The records of layers that no snapshot has opened would never be reclaimed.
+  if (generation == view.find_ownership(id)->generation &&
+      !co_await view.wait_for_layer(id, request.block.layer)) {
+    co_return make_error(ErrorCode::unavailable, "map revision={} lacks layer={} of volume={}",
+                         view.get_revision(), request.block.layer, id);
+  }
   const VolumeOwnership* volume = view.find_ownership(id);
-  if (volume == nullptr) co_return {};
   const Generation major{request.block.version.major};
   const bool is_valid = !volume->is_shared && may_write(*volume, peer) && major == generation &&
                         generation != Generation::none;

@@ -80,8 +80,8 @@ class ClusterChecker {
     co_return true;
   }
 
-  /// The blocks that failed verification on each disk.
-  using Damage = std::map<DiskId, std::vector<uint32_t>>;
+  /// The records that failed verification on each disk, by index and layer.
+  using Damage = std::map<DiskId, std::set<VersionAddress>>;
 
   void add_error(std::string message) {
     if (++error_count_ <= kMaximumErrors) report_.errors.push_back(std::move(message));
@@ -148,7 +148,8 @@ class ClusterChecker {
 
   Task<TableSet> collect_tables(ReplicaRound& round, DiskList disks) const {
     TableSet tables;
-    tables.request_tables(round, disks, {.block_count = cluster_.extent_blocks});
+    tables.request_tables(round, disks,
+                          {.block_count = cluster_.extent_blocks, .includes_retained = true});
     // Waits for all, even after a redirect, because the callbacks refer to `tables`.
     while (!round.get_pending_disks().empty()) co_await round.wait_for_progress();
     co_return tables;
@@ -156,32 +157,42 @@ class ClusterChecker {
 
   /// Returns the version of a block that must have three copies: the second highest one, since a
   /// version on one replica alone was never acknowledged.
-  static Version get_expected_version(const TableSet& tables, uint32_t index) {
+  static Version get_expected_version(const TableSet& tables, VersionAddress address) {
     std::vector<Version> versions;
     for (const auto& [disk, table] : tables.get_tables()) {
-      versions.push_back(table.get_block(index).version);
+      versions.push_back(table.get_block(address.index, address.limit).version);
     }
     std::ranges::sort(versions, std::greater());
     return versions[std::min(kMajority, versions.size()) - 1];
   }
 
-  /// Returns the blocks with fewer than three replicas at the version that `before` requires.
-  static std::vector<uint32_t> find_incomplete_blocks(const TableSet& before,
-                                                      const TableSet& after) {
-    std::vector<uint32_t> indices = before.get_written_indices();
-    std::erase_if(indices, [&](uint32_t index) {
-      return count_copies(after, {}, index, get_expected_version(before, index)) >=
-             std::min(kReplicaCount, after.get_tables().size());
-    });
-    return indices;
+  /// Returns the blocks of `before` at each limit that the head or a snapshot of `after` reads.
+  static std::vector<VersionAddress> list_addresses(const TableSet& before, const TableSet& after) {
+    std::vector<VersionAddress> addresses;
+    for (const uint32_t index : before.get_written_indices()) {
+      for (const Layer limit : before.list_limits(index)) {
+        addresses.push_back({index, after.get_layers().round_up_limit(limit)});
+      }
+    }
+    addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+    return addresses;
   }
 
-  static size_t count_copies(const TableSet& tables, const Damage& damage, uint32_t index,
+  /// Counts the blocks with fewer than three replicas at the version that `before` requires.
+  static size_t count_incomplete_blocks(const TableSet& before, const TableSet& after) {
+    return std::ranges::count_if(list_addresses(before, after), [&](VersionAddress address) {
+      return count_copies(after, {}, address, get_expected_version(before, address)) <
+             std::min(kReplicaCount, after.get_tables().size());
+    });
+  }
+
+  static size_t count_copies(const TableSet& tables, const Damage& damage, VersionAddress address,
                              Version version) {
     return std::ranges::count_if(tables.get_tables(), [&](const auto& element) {
       const auto damaged = damage.find(element.first);
-      return element.second.get_block(index).version >= version &&
-             (damaged == damage.end() || !std::ranges::binary_search(damaged->second, index));
+      const BlockInfo block = element.second.get_block(address.index, address.limit);
+      return block.version >= version &&
+             (damaged == damage.end() || !damaged->second.contains({block.index, block.layer}));
     });
   }
 
@@ -194,20 +205,22 @@ class ClusterChecker {
     DiskList disks;
     for (const auto& [disk, table] : before.get_tables()) {
       disks.push_back(disk);
-      if (table.response.summary.data_block_count == 0) continue;
+      if (table.response.summary.count_stored_blocks() == 0) continue;
       round.send(disk, CheckExtentRequest{},
                  [&damage, disk](CheckExtentRequest::Response& response) {
-                   std::ranges::sort(damage[disk] = std::move(response.corrupt_indices));
+                   for (const BlockInfo& block : response.corrupt_blocks) {
+                     damage[disk].insert({block.index, block.layer});
+                   }
                  });
     }
     co_await round.wait_for_responses();
 
     TableSet after = before;
     size_t completed_count = 0;
-    if (!round.get_redirect() && !find_incomplete_blocks(before, after).empty()) {
+    if (!round.get_redirect() && count_incomplete_blocks(before, after) > 0) {
       co_await sleep_for(kSettleTime);
       after = co_await collect_tables(round, disks);
-      completed_count = find_incomplete_blocks(before, after).size();
+      completed_count = count_incomplete_blocks(before, after);
     }
     if (completed_count > 0) {
       for (const DiskId disk : observed.entry.get_write_set()) {
@@ -234,8 +247,8 @@ class ClusterChecker {
                   : "cannot be read",
           failure.error.message));
     }
-    for (const auto& [disk, indices] : damage) {
-      for (const uint32_t index : indices) {
+    for (const auto& [disk, addresses] : damage) {
+      for (const auto [index, layer] : addresses) {
         add_error(fmt::format("volume '{}' block={}: the copy on {} is corrupt", volume.name,
                               layout.get_block_number({extent.index, index}), disk));
       }
@@ -249,14 +262,16 @@ class ClusterChecker {
                       "confirmed it; see `evac disk accept-salvage`",
                       volume.name, extent.index, disk));
     }
-    for (const uint32_t index : before.get_written_indices()) {
+    for (const VersionAddress address : list_addresses(before, after)) {
       ++report_.blocks_checked;
-      const Version version = get_expected_version(before, index);
-      const size_t copy_count = count_copies(after, damage, index, version);
+      const Version version = get_expected_version(before, address);
+      const size_t copy_count = count_copies(after, damage, address, version);
       min_copies = std::min(min_copies, copy_count);
-      if (round.get_failures().empty() && count_copies(after, {}, index, version) < kReplicaCount) {
+      if (round.get_failures().empty() &&
+          count_copies(after, {}, address, version) < kReplicaCount) {
         add_error(fmt::format("volume '{}' block={}: version={} has only {} copies", volume.name,
-                              layout.get_block_number({extent.index, index}), version, copy_count));
+                              layout.get_block_number({extent.index, address.index}), version,
+                              copy_count));
       }
     }
     report_.min_copies = std::min<uint32_t>(report_.min_copies, min_copies);

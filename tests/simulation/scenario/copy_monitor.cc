@@ -103,7 +103,7 @@ Result<void> CopyMonitor::check_space() const {
       if (entry == nullptr || !entry->has_member(id)) {
         return make_error(ErrorCode::no_space, "{} holds extent={} outside the map", id, extent);
       }
-      expected_bytes += store->get_summary(extent).data_block_count * kBlockSize;
+      expected_bytes += store->get_summary(extent).count_stored_blocks() * kBlockSize;
     }
     if (store->get_usage().used_bytes != expected_bytes) {
       return make_error(ErrorCode::no_space, "{} has used_bytes={}, expected={}", id,

@@ -43,8 +43,11 @@ class ObservedStore final : public BlockStore {
   BlockInfo get_block_info(ExtentId extent, uint32_t index) const override {
     return inner_->get_block_info(extent, index);
   }
-  bool has_slot(ExtentId extent, uint32_t index) const override {
-    return inner_->has_slot(extent, index);
+  Version get_version_floor(ExtentId extent) const override {
+    return inner_->get_version_floor(extent);
+  }
+  bool has_slot(ExtentId extent, uint32_t index, Layer limit) const override {
+    return inner_->has_slot(extent, index, limit);
   }
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
                                    uint32_t count) const override {
@@ -93,16 +96,17 @@ class ObservedStore final : public BlockStore {
     co_return blocks;
   }
   Task<Result<ReadBackMark>> start_read_back() override { return inner_->start_read_back(); }
-  bool has_cached_block(ExtentId extent, std::span<const uint32_t> indices,
+  bool has_cached_block(ExtentId extent, std::span<const VersionAddress> addresses,
                         ReadBackMark mark) const override {
-    return inner_->has_cached_block(extent, indices, mark);
+    return inner_->has_cached_block(extent, addresses, mark);
   }
   Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) override {
     return inner_->evict_drive_cache(mark, priority);
   }
-  Task<std::vector<uint32_t>> read_back_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                               IoPriority priority) override {
-    return observe_request(extent, inner_->read_back_blocks(extent, std::move(indices), priority));
+  Task<std::vector<bool>> read_back_blocks(ExtentId extent, std::vector<VersionAddress> addresses,
+                                           IoPriority priority) override {
+    return observe_request(extent,
+                           inner_->read_back_blocks(extent, std::move(addresses), priority));
   }
 
   Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
@@ -150,25 +154,39 @@ class ObservedStore final : public BlockStore {
   BlockInfo get_version_info(ExtentId extent, uint32_t index, Layer limit) const override {
     return inner_->get_version_info(extent, index, limit);
   }
-  std::vector<BlockInfo> get_retained_table(ExtentId extent, uint32_t first_index,
-                                            uint32_t count) const override {
-    return inner_->get_retained_table(extent, first_index, count);
+  void set_layer_table(std::shared_ptr<const LayerTable> table) override {
+    inner_->set_layer_table(std::move(table));
+  }
+  std::vector<BlockInfo> get_record_table(ExtentId extent, uint32_t first_index,
+                                          uint32_t count) const override {
+    return inner_->get_record_table(extent, first_index, count);
+  }
+  std::vector<ExtentId> list_layered_extents() const override {
+    return inner_->list_layered_extents();
   }
 
   Task<Result<Block>> read_version(ExtentId extent, uint32_t index, Layer limit,
-                                   IoPriority priority) override {
-    Result<Block> block =
-        co_await observe_request(extent, inner_->read_version(extent, index, limit, priority));
+                                   IoPriority priority, std::function<void()> on_start) override {
+    Result<Block> block = co_await observe_request(
+        extent, inner_->read_version(extent, index, limit, priority, std::move(on_start)));
     if (block) observer_.observe_read(extent, *block);
     co_return block;
   }
 
-  Task<std::vector<Block>> read_versions(ExtentId extent, std::vector<uint32_t> indices,
-                                         Layer limit, IoPriority priority) override {
-    std::vector<Block> blocks = co_await observe_request(
-        extent, inner_->read_versions(extent, std::move(indices), limit, priority));
-    for (const Block& block : blocks) observer_.observe_read(extent, block);
+  Task<std::vector<std::optional<Block>>> read_versions(ExtentId extent,
+                                                        std::vector<VersionAddress> addresses,
+                                                        IoPriority priority,
+                                                        std::function<void()> on_start) override {
+    std::vector<std::optional<Block>> blocks = co_await observe_request(
+        extent, inner_->read_versions(extent, std::move(addresses), priority, std::move(on_start)));
+    for (const std::optional<Block>& block : blocks) {
+      if (block) observer_.observe_read(extent, *block);
+    }
     co_return blocks;
+  }
+
+  Task<Result<void>> reclaim_versions(ExtentId extent) override {
+    return observe_request(extent, inner_->reclaim_versions(extent));
   }
 
   Task<Result<void>> write_lost_version(ExtentId extent, BlockInfo record,

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "support/logged_server.h"
+#include "support/retained_table.h"
 
 namespace evac::layer_crash_test {
 namespace {
@@ -77,7 +78,7 @@ class LayerWorkload {
   Task<void> reclaim_versions() {
     while (true) {
       co_await sleep_for(std::chrono::milliseconds(get_random().draw_below(1500)));
-      std::vector<BlockInfo> records = get_store().get_retained_table(extent_, 0, kBlockCount);
+      std::vector<BlockInfo> records = get_retained_table(get_store(), extent_, kBlockCount);
       std::erase_if(records, [&](const BlockInfo& record) {
         const Layer boundary{divide_rounding_up(std::to_underlying(record.layer), kBoundaryStep) *
                              kBoundaryStep};
@@ -138,7 +139,7 @@ class LayerWorkload {
 
   void check_summary() {
     RetainedSummary expected;
-    for (const BlockInfo& record : get_store().get_retained_table(extent_, 0, kBlockCount)) {
+    for (const BlockInfo& record : get_retained_table(get_store(), extent_, kBlockCount)) {
       expected.digest += store::hash_block(record.index, record.version);
       if (record.state == BlockState::data) ++expected.data_block_count;
     }

@@ -3,6 +3,7 @@
 #include "disk/engine/log/frame_format.h"
 #include "support/journal_damage.h"
 #include "support/logged_server.h"
+#include "support/retained_table.h"
 
 namespace evac::layer_test {
 namespace {
@@ -32,10 +33,17 @@ class LayerTest : public testing::Test, protected StoreFixture {
     return runtime.run(
         store->erase_versions(extent_, {{.version = {1, counter}, .layer = Layer{layer}}}));
   }
+  void set_layers(uint64_t head, const std::vector<uint64_t>& limits) {
+    VolumeLayers layers{Layer{head}};
+    for (const uint64_t limit : limits) layers.boundaries.push_back({Layer{limit}});
+    const auto table = std::make_shared<LayerTable>();
+    table->set_layers(extent_.volume, std::move(layers));
+    store->set_layer_table(table);
+  }
   uint64_t count_used_blocks() const { return store->get_usage().used_bytes / kBlockSize; }
 
   void expect_records(const Records& expected) {
-    std::vector<BlockInfo> rows = store->get_retained_table(extent_, 0, 1);
+    std::vector<BlockInfo> rows = get_retained_table(*store, extent_, 1);
     rows.push_back(store->get_block_info(extent_, 0));
     Records records;
     for (const BlockInfo& row : rows) {
@@ -128,11 +136,58 @@ TEST_F(LayerTest, FullDiskRefusesOnlyAFirstOverwriteAndErasureFreesSpace) {
   EXPECT_TRUE(write(extent_, make_layered_block(0, layer - 1, 201)));
   // More rounds than the disk has slots, so that a leaked slot fails the test.
   for (uint64_t counter = 300; counter < 600; ++counter) {
-    const BlockInfo oldest = store->get_retained_table(extent_, 0, 1).front();
+    const BlockInfo oldest = get_retained_table(*store, extent_, 1).front();
     ASSERT_TRUE(runtime.run(store->erase_versions(extent_, {oldest})));
     ASSERT_TRUE(write(extent_, make_layered_block(0, counter, counter)));
   }
   EXPECT_TRUE(write(extent_, make_layered_block(0, 600, 600, /*is_zero=*/true)));
+}
+
+TEST_F(LayerTest, ReclaimsOnlyWhatNoPresentOrFutureSnapshotReads) {
+  write_records({{0, 1}, {2, 2}, {4, 3}, {6, 4}, {8, 5}, {9, 6}});
+  set_layers(8, {3});
+  ASSERT_TRUE(runtime.run(store->reclaim_versions(extent_)));
+  expect_durable_records({{2, 2}, {8, 5}, {9, 6}});
+  EXPECT_EQ(count_used_blocks(), 3);
+}
+
+TEST_F(LayerTest, FullDiskAcceptsAnOverwriteThatNoSnapshotSeparates) {
+  uint32_t block_count = 0;
+  while (write(extent_, make_layered_block(block_count, 0, 1))) ++block_count;
+  set_layers(5, {4});
+  EXPECT_FALSE(write(extent_, make_layered_block(0, 5, 2)));
+  set_layers(5, {});
+  for (uint32_t index = 0; index < block_count; ++index) {
+    ASSERT_TRUE(write(extent_, make_layered_block(index, 5, 2)));
+  }
+  expect_durable_records({{5, 2}});
+  EXPECT_EQ(count_used_blocks(), block_count);
+}
+
+TEST_F(LayerTest, FloorReplacesATrimRecordOnceItCoversNothing) {
+  write_records({{0, 1}});
+  ASSERT_TRUE(write(extent_, make_layered_block(0, 1, 2, /*is_zero=*/true)));
+  EXPECT_TRUE(store->list_trimmed_extents().empty());
+  ASSERT_TRUE(write(extent_, make_layered_block(1, 1, 3, /*is_zero=*/true)));
+  EXPECT_EQ(store->list_trimmed_extents().at(0).record_count, 1);
+  ASSERT_TRUE(runtime.run(store->raise_floor(extent_, {1, 5})));
+  EXPECT_EQ(store->get_record_table(extent_, 0, 2).size(), 2);
+  set_layers(1, {});
+  ASSERT_TRUE(runtime.run(store->reclaim_versions(extent_)) && reopen());
+  EXPECT_TRUE(store->get_record_table(extent_, 0, 2).empty());
+  EXPECT_EQ(store->get_block_info(extent_, 1).layer, Layer::base);
+}
+
+TEST_F(LayerTest, RecordTableHasAllLayersInTheOrderOfTheirSlots) {
+  const Records writes{{0, 0}, {1, 0}, {1, 3}, {0, 3}, {2, 3}, {1, 4}};
+  for (uint64_t counter = 0; const auto& [index, layer] : writes) {
+    ASSERT_TRUE(write(extent_, make_layered_block(index, layer, ++counter)));
+  }
+  Records rows;
+  for (const BlockInfo& row : store->get_record_table(extent_, 0, 128)) {
+    rows.emplace_back(row.index, std::to_underlying(row.layer));
+  }
+  EXPECT_EQ(rows, writes);
 }
 
 TEST_F(LayerTest, DropFreesTheSlotsOfRetainedVersions) {
@@ -176,8 +231,11 @@ TEST_F(LayerTest, CopiedTrimsRetainTheDataOfEachBlock) {
   ASSERT_TRUE(write_batch(extent_, {make_layered_block(0, 1, 2, /*is_zero=*/true),
                                     make_layered_block(1, 1, 2, /*is_zero=*/true)}));
   expect_durable_records({{0, 1}, {1, 2}});
-  EXPECT_EQ(runtime.run(store->read_versions(extent_, {0, 1}, Layer::base, IoPriority::repair))
+  EXPECT_EQ(runtime
+                .run(store->read_versions(extent_, {{0, Layer::base}, {1, Layer::base}},
+                                          IoPriority::repair))
                 .at(1)
+                .value_or(Block())
                 .version.minor,
             1);
 }

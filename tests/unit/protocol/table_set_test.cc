@@ -35,5 +35,23 @@ TEST_F(TableSetTest, OneUnverifiedMemberLeavesASalvagedVersionAmbiguous) {
   EXPECT_EQ(tables.find_ambiguous_member(entry), DiskId::none);
 }
 
+TEST_F(TableSetTest, DisprovesASalvagedVersionBelowAnEqualHead) {
+  const ReplicaStatus status{
+      .is_verified = true, .generation = Generation{6}, .layers_revision = Revision{9}};
+  const BlockInfo saved{0, {4, 1}, BlockState::data};
+  const BlockInfo discarded{0, {5, 1}, BlockState::data, Layer{3}};
+  const BlockInfo head{0, {6, 1}, BlockState::data, Layer{8}};
+  const VolumeLayers layers{Layer{8}, {{Layer{7}, SnapshotState::ready}}};
+  tables.add_table(entry.current[0], {.status = {.generation = Generation{6}},
+                                      .blocks = {head, saved, discarded},
+                                      .is_salvaged = true});
+  tables.add_table(entry.current[1], {.status = status, .blocks = {saved, head}, .layers = layers});
+  EXPECT_EQ(tables.list_limits(0), (TableSet::LimitList{Layer{7}, Layer{8}}));
+  const std::vector<BlockInfo> erased = tables.erase_disproved_blocks(entry, entry.current[0]);
+  ASSERT_EQ(erased.size(), 1);
+  EXPECT_EQ(erased[0].version, discarded.version);
+  EXPECT_EQ(tables.get_quorum(entry, 0, Layer{7}).get_highest_version(), saved.version);
+}
+
 }  // namespace
 }  // namespace evac::table_set_test

@@ -91,8 +91,8 @@ void DiskLog::notify_observer() {
 Task<Result<Block>> DiskLog::read_block(VersionKey key, IoPriority priority,
                                         std::function<void()> on_start) {
   if (priority == IoPriority::scrub) {
-    EVAC_CO_TRY(
-        co_await wait_for_frames(key.block.extent, std::vector{key.block.index}, key.limit));
+    EVAC_CO_TRY(co_await wait_for_frames(
+        key.block.extent, std::vector(1, VersionAddress{key.block.index, key.limit})));
   } else if (const Frame* frame = writes_.find_frame_at(key);
              frame != nullptr && !metadata_.get_journal().has_failed()) {
     Block block = frame->block;
@@ -105,35 +105,35 @@ Task<Result<Block>> DiskLog::read_block(VersionKey key, IoPriority priority,
   co_return newer->block;
 }
 
-Task<std::vector<Block>> DiskLog::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                              Layer limit, IoPriority priority,
-                                              std::function<void()> on_start) {
-  if (priority == IoPriority::scrub && !co_await wait_for_frames(extent, indices, limit))
-    co_return {};
-  std::map<uint32_t, Block> logged_blocks;
+Task<std::vector<std::optional<Block>>> DiskLog::read_versions(
+    ExtentId extent, std::vector<VersionAddress> addresses, IoPriority priority,
+    std::function<void()> on_start) {
+  std::vector<std::optional<Block>> blocks(addresses.size());
+  if (priority == IoPriority::scrub && !co_await wait_for_frames(extent, addresses)) {
+    co_return blocks;
+  }
   const auto add_logged_blocks = [&] {
     if (metadata_.get_journal().has_failed()) return;
-    for (const Frame* frame : writes_.list_frames_at(extent, limit)) {
-      logged_blocks[frame->block.index] = frame->block;
+    for (size_t position = 0; const auto [index, limit] : addresses) {
+      std::optional<Block>& block = blocks[position++];
+      const Frame* const frame = writes_.find_frame_at({{extent, index}, limit});
+      if (frame != nullptr && (!block || block->version < frame->block.version)) {
+        block = frame->block;
+      }
     }
   };
   add_logged_blocks();
-  std::vector<uint32_t> stored_indices = indices;
-  std::erase_if(stored_indices, [&](uint32_t index) { return logged_blocks.contains(index); });
-  if (stored_indices.empty() && !indices.empty() && on_start) std::exchange(on_start, {})();
-  std::vector<Block> stored = co_await reader_.read_blocks(extent, std::move(stored_indices), limit,
-                                                           priority, std::move(on_start));
-  add_logged_blocks();
-  if (logged_blocks.empty()) co_return stored;
-  std::vector<Block> blocks;
-  auto next = stored.begin();
-  for (const uint32_t index : indices) {
-    const Block* block = next != stored.end() && next->index == index ? &*next++ : nullptr;
-    if (const auto logged = logged_blocks.find(index); logged != logged_blocks.end()) {
-      if (block == nullptr || block->version < logged->second.version) block = &logged->second;
-    }
-    if (block != nullptr) blocks.push_back(*block);
+  std::vector<VersionAddress> stored_addresses;
+  for (size_t position = 0; position < addresses.size(); ++position) {
+    if (!blocks[position]) stored_addresses.push_back(addresses[position]);
   }
+  if (stored_addresses.empty() && !addresses.empty() && on_start) std::exchange(on_start, {})();
+  std::vector<std::optional<Block>> stored = co_await reader_.read_versions(
+      extent, std::move(stored_addresses), priority, std::move(on_start));
+  for (auto next = stored.begin(); std::optional<Block> & block : blocks) {
+    if (!block) block = std::move(*next++);
+  }
+  add_logged_blocks();
   co_return blocks;
 }
 
@@ -350,12 +350,13 @@ Task<Result<void>> DiskLog::run_after_release(Scope scope, uint64_t end_number,
   co_return co_await operation;
 }
 
-Task<Result<void>> DiskLog::wait_for_frames(ExtentId extent, std::vector<uint32_t> indices,
-                                            Layer limit) {
+Task<Result<void>> DiskLog::wait_for_frames(ExtentId extent,
+                                            std::vector<VersionAddress> addresses) {
   uint64_t end_number = 0;
-  for (const Frame* frame : writes_.list_frames_at(extent, limit)) {
-    if (std::ranges::count(indices, frame->block.index) > 0)
+  for (const auto [index, limit] : addresses) {
+    if (const Frame* frame = writes_.find_frame_at({{extent, index}, limit})) {
       end_number = std::max(end_number, frame->number + 1);
+    }
   }
   co_return co_await wait_for_release(end_number);
 }

@@ -45,8 +45,10 @@ class DiskLog {
   /// These implement BlockIo and LayerStore.
   Task<Result<Block>> read_block(VersionKey key, IoPriority priority,
                                  std::function<void()> on_start);
-  Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices, Layer limit,
-                                       IoPriority priority, std::function<void()> on_start);
+  Task<std::vector<std::optional<Block>>> read_versions(ExtentId extent,
+                                                        std::vector<VersionAddress> addresses,
+                                                        IoPriority priority,
+                                                        std::function<void()> on_start);
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
                                   SpaceClass space_class, std::function<void()> on_written);
   bool has_incomplete_write(ExtentId extent, Version highest_version,
@@ -86,7 +88,7 @@ class DiskLog {
   /// Returns one more than the number of the last frame of `scope`, or 0.
   uint64_t find_end_number(const Scope& scope) const;
   /// Completes when the visible frames of those blocks are released.
-  Task<Result<void>> wait_for_frames(ExtentId extent, std::vector<uint32_t> indices, Layer limit);
+  Task<Result<void>> wait_for_frames(ExtentId extent, std::vector<VersionAddress> addresses);
   Task<Result<void>> write_client_blocks(ExtentId extent, std::vector<Block> blocks,
                                          SpaceClass space_class);
   Task<Result<void>> wait_for_release(uint64_t end_number);

@@ -1,14 +1,6 @@
 #include "disk/engine/log/logged_writes.h"
 
 namespace evac::store {
-namespace {
-
-BlockInfo describe_frame(const Frame& frame) {
-  return {frame.block.index, frame.block.version,
-          frame.block.data.empty() ? BlockState::zero : BlockState::data, frame.block.layer};
-}
-
-}  // namespace
 
 Frame* LoggedWrites::find_frame(uint64_t number) {
   return number >= first_number_ ? &frames_.at(number - first_number_) : nullptr;
@@ -22,12 +14,17 @@ Frame& LoggedWrites::add_frame(LoggedBlock logged) {
 
 void LoggedWrites::acknowledge_frame(Frame& frame) {
   EVAC_CHECK(frame.state == FrameState::incomplete);
+  const BlockInfo head = get_block_info(frame.get_key());
   frame.state = FrameState::logged;
   frame.is_acknowledged = true;
+  if (frame.block.version > head.version && frame.block.layer >= head.layer) {
+    const bool replaces_data = head.state != BlockState::zero && head.layer == frame.block.layer;
+    added_block_count_ += (frame.block.data.empty() ? 0 : 1) - (replaces_data ? 1 : 0);
+  } else {
+    counted_state_.reset();
+  }
   const Frame*& latest = latest_frames_[frame.get_key()];
-  if (latest != nullptr && latest->block.version > frame.block.version) return;
-  added_block_count_ += count_added_blocks(&frame) - count_added_blocks(latest);
-  latest = &frame;
+  if (latest == nullptr || latest->block.version <= frame.block.version) latest = &frame;
 }
 
 bool LoggedWrites::drop_frames(ExtentId extent) {
@@ -75,31 +72,27 @@ std::vector<const Frame*> LoggedWrites::list_visible_frames(ExtentId extent) con
 }
 
 const Frame* LoggedWrites::find_frame_at(VersionKey key) const {
-  if (key.limit == kHeadLimit) return find_visible_frame(key.block);
-  const std::vector<const Frame*> frames = list_frames_at(key.block.extent, key.limit);
-  const auto found = std::ranges::find(frames, key.block, &Frame::get_key);
-  return found != frames.end() ? *found : nullptr;
-}
-
-std::vector<const Frame*> LoggedWrites::list_frames_at(ExtentId extent, Layer limit) const {
-  if (limit == kHeadLimit) return list_visible_frames(extent);
-  std::map<uint32_t, const Frame*> latest_frames;
-  for (const Frame& frame : frames_) {
-    if (frame.extent != extent || !frame.is_acknowledged || frame.is_dropped ||
-        frame.block.layer > limit || !is_newer(frame, limit)) {
-      continue;
-    }
-    const Frame*& latest = latest_frames[frame.block.index];
-    if (latest == nullptr || latest->block.version <= frame.block.version) latest = &frame;
+  if (frames_.empty()) return nullptr;
+  const Frame* const head = find_visible_frame(key.block);
+  if (key.limit == kHeadLimit ||
+      (head != nullptr ? head->block.layer : index_.get_layers().get_head_layer(key.block)) <=
+          key.limit) {
+    return head;
   }
-  const auto frames = std::views::values(latest_frames);
-  return {frames.begin(), frames.end()};
+  const Frame* latest = nullptr;
+  for (const Frame& frame : frames_) {
+    if (frame.get_key() == key.block && frame.is_acknowledged && !frame.is_dropped &&
+        frame.block.layer <= key.limit && is_newer(frame, key.limit) &&
+        (latest == nullptr || latest->block.version <= frame.block.version)) {
+      latest = &frame;
+    }
+  }
+  return latest;
 }
 
 std::map<BlockKey, VersionChain> LoggedWrites::get_logged_chains(
     std::optional<ExtentId> extent) const {
   std::map<BlockKey, VersionChain> chains;
-  if (layered_frame_count_ == 0 && index_.get_layers().get_blocks().empty()) return chains;
   for (const Frame& frame : frames_) {
     if (extent.value_or(frame.extent) != frame.extent || !frame.is_acknowledged ||
         frame.is_dropped || !is_newer(frame, frame.block.layer)) {
@@ -119,6 +112,7 @@ std::map<BlockKey, VersionChain> LoggedWrites::get_logged_chains(
 
 void LoggedWrites::count_logged_versions(RetainedSummary& summary,
                                          std::optional<ExtentId> extent) const {
+  if (layered_frame_count_ == 0 && index_.get_layers().get_blocks().empty()) return;
   for (const auto& [key, chain] : get_logged_chains(extent)) {
     count_retained_versions(summary, key.index, get_retained_versions(chain), 1);
     count_retained_versions(summary, key.index, get_retained_versions(index_.get_chain(key)), -1);
@@ -127,23 +121,30 @@ void LoggedWrites::count_logged_versions(RetainedSummary& summary,
 
 BlockInfo LoggedWrites::get_version_info(VersionKey key) const {
   const Frame* const frame = find_frame_at(key);
-  return frame != nullptr ? describe_frame(*frame)
+  return frame != nullptr ? describe_block(frame->block)
                           : describe_version(key.block.index, index_.get_version(key));
 }
 
-std::vector<BlockInfo> LoggedWrites::get_retained_table(ExtentId extent, uint32_t first_index,
-                                                        uint32_t count) const {
+std::vector<BlockInfo> LoggedWrites::get_record_table(ExtentId extent, uint32_t first_index,
+                                                      uint32_t count) const {
+  std::vector<BlockInfo> table = index_.get_table(extent, first_index, count, true);
   std::map<BlockKey, VersionChain> chains = get_logged_chains(extent);
-  for (const auto& [key, layers] : index_.get_layers().get_extent_blocks(extent, first_index)) {
-    if (key.index - first_index >= count) break;
-    chains.try_emplace(key, index_.get_chain(key));
-  }
-  std::vector<BlockInfo> table;
+  // A record that stays keeps its position, and leaves its chain.
+  std::erase_if(table, [&](const BlockInfo& row) {
+    const auto logged = chains.find({extent, row.index});
+    if (logged == chains.end()) return false;
+    VersionChain& chain = logged->second;
+    const auto same = std::ranges::find_if(chain, [&](const StoredVersion& stored) {
+      return stored.entry.version == row.version &&
+             describe_version(row.index, stored).state == row.state;
+    });
+    if (same == chain.end()) return true;
+    chain.erase(same);
+    return false;
+  });
   for (const auto& [key, chain] : chains) {
     if (key.index < first_index || key.index - first_index >= count) continue;
-    for (const StoredVersion& stored : get_retained_versions(chain)) {
-      table.push_back(describe_version(key.index, stored));
-    }
+    for (const StoredVersion& stored : chain) table.push_back(describe_version(key.index, stored));
   }
   return table;
 }
@@ -171,10 +172,7 @@ std::vector<ExtentId> LoggedWrites::list_extents() const {
 
 std::vector<ExtentId> LoggedWrites::list_corrupt_extents() const {
   std::vector<ExtentId> extents = index_.list_corrupt_extents();
-  std::erase_if(extents, [&](ExtentId extent) {
-    const ExtentSummary summary = get_summary(extent);
-    return summary.corrupt_block_count + summary.retained.corrupt_block_count == 0;
-  });
+  std::erase_if(extents, [&](ExtentId extent) { return !get_summary(extent).has_corrupt_block(); });
   return extents;
 }
 
@@ -196,7 +194,7 @@ ExtentSummary LoggedWrites::get_summary(ExtentId extent) const {
 
 BlockInfo LoggedWrites::get_block_info(BlockKey key) const {
   const Frame* const frame = find_visible_frame(key);
-  return frame != nullptr ? describe_frame(*frame) : index_.get_block_info(key);
+  return frame != nullptr ? describe_block(frame->block) : index_.get_block_info(key);
 }
 
 std::vector<BlockInfo> LoggedWrites::get_table(ExtentId extent, uint32_t first_index,
@@ -229,7 +227,7 @@ std::vector<uint32_t> LoggedWrites::overlay_rows(std::vector<BlockInfo>& rows, E
   std::vector<uint32_t> indices;
   for (const Frame* frame : list_visible_frames(extent)) {
     if (frame->block.index < first_index || frame->block.index - first_index >= count) continue;
-    logged_rows.push_back(describe_frame(*frame));
+    logged_rows.push_back(describe_block(frame->block));
     indices.push_back(frame->block.index);
   }
   if (indices.empty()) return {};
@@ -239,21 +237,21 @@ std::vector<uint32_t> LoggedWrites::overlay_rows(std::vector<BlockInfo>& rows, E
   return indices;
 }
 
-int64_t LoggedWrites::count_added_blocks(const Frame* frame) const {
-  if (frame == nullptr || !is_newer(*frame)) return 0;
-  return (frame->block.data.empty() ? 0 : 1) -
-         (index_.get_entry(frame->get_key()).has_data() ? 1 : 0);
+int64_t LoggedWrites::count_added_blocks(const Frame& frame) const {
+  if (!is_newer(frame)) return 0;
+  return (frame.block.data.empty() ? 0 : 1) -
+         (index_.get_entry(frame.get_key()).has_data() ? 1 : 0);
 }
 
 uint64_t LoggedWrites::get_data_block_count(uint64_t index_state) const {
   if (std::exchange(counted_state_, index_state) != index_state) {
-    added_block_count_ = 0;
-    for (const auto& [key, frame] : latest_frames_) added_block_count_ += count_added_blocks(frame);
+    RetainedSummary difference;
+    count_logged_versions(difference, std::nullopt);
+    added_block_count_ = static_cast<int32_t>(difference.data_block_count);
+    for (const auto& [key, frame] : latest_frames_)
+      added_block_count_ += count_added_blocks(*frame);
   }
-  RetainedSummary difference;
-  count_logged_versions(difference, std::nullopt);
-  return index_.get_data_block_count() + added_block_count_ +
-         static_cast<int32_t>(difference.data_block_count);
+  return index_.get_data_block_count() + added_block_count_;
 }
 
 }  // namespace evac::store

@@ -60,9 +60,8 @@ class LoggedWrites {
   /// Returns the latest acknowledged frame of the block, unless the index supersedes it.
   const Frame* find_visible_frame(BlockKey key) const;
   std::vector<const Frame*> list_visible_frames(ExtentId extent) const;
-  /// Like the previous two, in the layers up to a limit.
+  /// Like find_visible_frame, in the layers up to a limit.
   const Frame* find_frame_at(VersionKey key) const;
-  std::vector<const Frame*> list_frames_at(ExtentId extent, Layer limit) const;
   size_t count_visible_frames() const { return latest_frames_.size(); }
   /// True for an unacknowledged frame that a replay would store.
   bool has_incomplete_write(ExtentId extent, Version highest_version,
@@ -79,19 +78,19 @@ class LoggedWrites {
   uint64_t get_data_block_count(uint64_t index_state) const;
   /// These implement LayerStore.
   BlockInfo get_version_info(VersionKey key) const;
-  std::vector<BlockInfo> get_retained_table(ExtentId extent, uint32_t first_index,
-                                            uint32_t count) const;
+  std::vector<BlockInfo> get_record_table(ExtentId extent, uint32_t first_index,
+                                          uint32_t count) const;
 
  private:
   /// Replaces or adds the rows of the visible frames among `count` blocks from `first_index`.
   /// Returns the indices of those blocks, in ascending order.
   std::vector<uint32_t> overlay_rows(std::vector<BlockInfo>& rows, ExtentId extent,
                                      uint32_t first_index, uint32_t count) const;
-  /// Returns what `frame`, which may be null, adds to the data blocks of the index.
-  int64_t count_added_blocks(const Frame* frame) const;
+  /// Returns what `frame` adds to the heads of the index that have data.
+  int64_t count_added_blocks(const Frame& frame) const;
   bool is_newer(const Frame& frame, Layer limit = kHeadLimit) const;
   /// Returns the records that the blocks with acknowledged frames have after a destaging, in
-  /// `extent` or in all extents. It is empty if none of them can be retained.
+  /// `extent` or in all extents.
   std::map<BlockKey, VersionChain> get_logged_chains(std::optional<ExtentId> extent) const;
   /// Adds the difference that the frames make to `summary`.
   void count_logged_versions(RetainedSummary& summary, std::optional<ExtentId> extent) const;
@@ -103,7 +102,8 @@ class LoggedWrites {
   size_t layered_frame_count_ = 0;
   /// The acknowledged frame with the highest version of each block.
   std::map<BlockKey, const Frame*> latest_frames_;
-  /// The sum of count_added_blocks for those, and the `index_state` for which it is valid.
+  /// What the frames add to the data blocks of the index, and the `index_state` for which it is
+  /// valid.
   mutable int64_t added_block_count_ = 0;
   mutable std::optional<uint64_t> counted_state_;
 };
