@@ -1,6 +1,7 @@
 #include "disk/engine/block_index.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace evac::store {
 namespace {
@@ -92,7 +93,7 @@ void BlockIndex::update_extent(ExtentId extent, const auto& change) {
 
 IndexEntry BlockIndex::set_entry(BlockKey key, IndexEntry entry) {
   if (!entry.has_data() && entry.version <= get_floor(key.extent) &&
-      layers_.get_head_layer(key) == Layer::base) {
+      !layers_.has_retained_version(key)) {
     entry = {};
   }
   IndexEntry previous;
@@ -137,19 +138,14 @@ void BlockIndex::set_head(BlockKey key, const StoredVersion& head) {
 }
 
 StoredVersion BlockIndex::get_version(VersionKey key) const {
-  const StoredVersion head = get_head(key.block);
-  const StoredVersion* const stored =
-      head.layer <= key.limit ? &head
-                              : find_version(layers_.find_block(key.block)->retained, key.limit);
-  if (stored != nullptr && stored->entry.version != Version{}) return *stored;
-  return {.entry = {get_floor(key.block.extent)}};
+  StoredVersion stored = get_head(key.block);
+  if (stored.layer > key.limit) stored = layers_.get_retained_version(key);
+  if (stored.entry.version == Version{}) return {.entry = {get_floor(key.block.extent)}};
+  return stored;
 }
 
 VersionChain BlockIndex::get_chain(BlockKey key) const {
-  VersionChain chain;
-  if (const BlockLayers* layers = layers_.find_block(key)) {
-    chain.assign(layers->retained.begin(), layers->retained.end());
-  }
+  VersionChain chain = layers_.get_retained_versions(key);
   if (const StoredVersion head = get_head(key); head.entry.version != Version{}) {
     chain.push_back(head);
   }
@@ -165,28 +161,41 @@ void BlockIndex::apply_layer_change(ExtentId extent, const LayerChange& change) 
     stored.is_corrupt = stored.entry.slot == kLostSlot || (owner != nullptr && owner->is_corrupt);
     return stored;
   };
-  const BlockLayers* const layers = layers_.find_block(key);
-  auto retained = layers != nullptr ? layers->retained : std::vector<StoredVersion>();
-  std::erase_if(retained, [&](const StoredVersion& stored) {
+  VersionChain retained = layers_.get_retained_versions(key);
+  const auto erased = std::ranges::remove_if(retained, [&](const StoredVersion& stored) {
     return (change.first_erased_layer <= stored.layer && stored.layer < change.end_erased_layer) ||
            std::ranges::count(change.retained, stored.layer, &LayerRecord::layer) > 0;
   });
+  retained.erase(erased.begin(), erased.end());
   for (const LayerRecord& record : change.retained) {
     retained.insert(std::ranges::upper_bound(retained, record.layer, {}, &StoredVersion::layer),
                     decode_record(record));
   }
-  const StoredVersion head = change.head ? decode_record(*change.head) : get_head(key);
-  layers_.set_block(key, head, std::move(retained));
-  set_head(key, head);
+  const StoredVersion previous_head = get_head(key);
+  StoredVersion head = change.head ? decode_record(*change.head) : previous_head;
+  if (retained.empty() && !head.entry.has_data() && head.entry.version <= get_floor(extent)) {
+    head = {};
+  }
+  layers_.set_block(key, previous_head, head, retained);
+  if (change.head) set_head(key, head);
+}
+
+void BlockIndex::merge_head_layers(BlockKey first, HeadLayerGroup::Layers layers) {
+  for (BlockKey key = first; Layer & layer : layers) {
+    if (!has_own_entry(key)) layer = Layer::base;
+    ++key.index;
+  }
+  layers_.set_head_layers(first, layers);
 }
 
 void BlockIndex::set_version_corrupt(VersionKey key, bool is_corrupt) {
-  if (layers_.get_head_layer(key.block) <= key.limit) return set_corrupt(key.block, is_corrupt);
-  std::vector<StoredVersion> retained = layers_.find_block(key.block)->retained;
+  const StoredVersion head = get_head(key.block);
+  if (head.layer <= key.limit) return set_corrupt(key.block, is_corrupt);
+  VersionChain retained = layers_.get_retained_versions(key.block);
   const StoredVersion* const stored = find_version(retained, key.limit);
   EVAC_CHECK(stored != nullptr);
   retained[stored - retained.data()].is_corrupt = is_corrupt;
-  layers_.set_block(key.block, get_head(key.block), std::move(retained));
+  layers_.set_block(key.block, head, head, retained);
 }
 
 ReplicaJoin BlockIndex::get_join(ExtentId extent) const {
@@ -278,14 +287,18 @@ void BlockIndex::raise_floor(ExtentId extent, Version floor) {
   const auto position = floors_.emplace(extent, floor).first;
   checkpoint_size_ += get_floor_checkpoint_size(floors_, position);
   // Without such a trim record, the block would read as a retained version.
-  std::vector<std::pair<BlockKey, IndexEntry>> layered_trims;
-  for (const auto& [key, layers] : layers_.get_extent_blocks(extent)) {
-    if (const IndexEntry entry = get_head(key).entry; entry.is_trim_record()) {
-      layered_trims.emplace_back(key, entry);
-    }
-  }
+  std::vector<std::pair<BlockKey, IndexEntry>> covering_trims;
+  layers_.visit_retained_versions({extent}, [&](uint32_t index, const StoredVersion& /*stored*/) {
+    const IndexEntry entry = get_head({extent, index}).entry;
+    if (entry.is_trim_record()) covering_trims.emplace_back(BlockKey{extent, index}, entry);
+    return true;
+  });
   update_extent(extent, [&](ExtentIndex& entries) { entries.erase_trim_records(floor); });
-  set_entries(layered_trims);
+  set_entries(covering_trims);
+  for (auto group = layers_.find_next_group({extent}); group && group->extent == extent;
+       group = layers_.find_next_group({extent, group->index + EntryGroup::kSize})) {
+    merge_head_layers(*group, layers_.get_head_layers(*group));
+  }
 }
 
 void BlockIndex::erase_floor(ExtentId extent) {
@@ -363,11 +376,13 @@ std::vector<BlockInfo> BlockIndex::get_table(ExtentId extent, uint32_t first_ind
   const ExtentIndex* entries = find_extent(extent);
   if (entries == nullptr) return {};
   std::vector<std::pair<uint32_t, BlockInfo>> rows;
-  for (const auto& [key, layers] : layers_.get_extent_blocks(extent, first_index)) {
-    if (!includes_retained || key.index - first_index >= count) break;
-    for (const StoredVersion& stored : layers.retained) {
-      rows.emplace_back(stored.entry.slot, describe_version(key.index, stored));
-    }
+  if (includes_retained) {
+    layers_.visit_retained_versions(
+        {extent, first_index}, [&](uint32_t index, const StoredVersion& stored) {
+          if (index - first_index >= count) return false;
+          rows.emplace_back(stored.entry.slot, describe_version(index, stored));
+          return true;
+        });
   }
   entries->visit_entries(first_index, [&](uint32_t index, IndexEntry entry) {
     if (index - first_index >= count) return false;

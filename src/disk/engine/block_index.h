@@ -15,8 +15,8 @@ namespace evac::store {
 BlockInfo describe_version(uint32_t index, const StoredVersion& stored);
 
 /// The version and slot of every written block of a disk, the version floors, the joins and the
-/// corrupt marks. It holds no trim record of a head in Layer::base at or below the floor of its
-/// extent. A method that takes a BlockKey refers to the head.
+/// corrupt marks. A head is no trim record at or below the floor of its extent, unless it covers
+/// a retained record. A method that takes a BlockKey refers to the head.
 class BlockIndex {
  public:
   /// Omits the extents that have only a floor.
@@ -56,6 +56,8 @@ class BlockIndex {
   VersionChain get_chain(BlockKey key) const;
   /// A record that keeps its slot keeps its corrupt mark.
   void apply_layer_change(ExtentId extent, const LayerChange& change);
+  /// Sets the head layers of those blocks of the group at `first` that have an entry.
+  void merge_head_layers(BlockKey first, HeadLayerGroup::Layers layers);
   void set_version_corrupt(VersionKey key, bool is_corrupt);
 
   /// Omits the extents whose join has the default value.

@@ -184,7 +184,7 @@ class DiskStore final : public BlockStore {
     return get_catalog().get_record_table(extent, first_index, count);
   }
   std::vector<ExtentId> list_layered_extents() const override {
-    return get_index().get_layers().list_extents();
+    return get_index().get_layers().list_retaining_extents();
   }
   Task<Result<Block>> read_version(ExtentId extent, uint32_t index, Layer limit,
                                    IoPriority priority, std::function<void()> on_start) override {
@@ -214,9 +214,9 @@ class DiskStore final : public BlockStore {
     JournalPosition position = 0;
     for (uint32_t index = 0, count = 1;; ++index, ++count) {
       if (count % kReclaimedBlocksPerRound == 0) co_await yield_round();
-      const auto blocks = get_index().get_layers().get_extent_blocks(extent, index);
-      if (blocks.empty()) break;
-      index = blocks.front().first.index;
+      const auto next = get_index().get_layers().find_next_retaining_block({extent, index});
+      if (!next || next->extent != extent) break;
+      index = next->index;
       if (journal.is_backlogged()) {
         EVAC_CO_TRY(co_await journal.commit(journal.get_appended_position()));
       }

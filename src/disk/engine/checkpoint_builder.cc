@@ -5,6 +5,8 @@ namespace {
 
 /// A LayerRecord takes up to twice the bytes of a JournalEntry.
 constexpr size_t kMaximumLayerRecords = kMaximumRecordEntries / 2;
+/// A record of head layers ends with the group that reaches this size.
+constexpr size_t kHeadLayerRecordSize = 200;
 
 /// Returns a record of `type` with the next elements of `values` that belong to one volume.
 template <typename Value>
@@ -54,6 +56,7 @@ std::optional<JournalRecord> CheckpointBuilder::make_index_record(
   if (cursor.stage == CheckpointStage::joins) return make_join_record(cursor.block.extent);
   if (cursor.stage == CheckpointStage::floors) return make_floor_record(cursor.block.extent);
   if (cursor.stage == CheckpointStage::trim_ranges) return make_trim_range_record(cursor.block);
+  if (cursor.stage == CheckpointStage::head_layers) return make_head_layer_record(cursor.block);
   return make_block_record(cursor.block);
 }
 
@@ -113,28 +116,50 @@ std::optional<JournalRecord> CheckpointBuilder::make_block_record(BlockKey first
   return std::nullopt;
 }
 
-std::optional<CheckpointCursor> CheckpointBuilder::append_layer_records(BlockKey first) const {
-  const auto& blocks = index_.get_layers().get_blocks();
-  auto it = blocks.lower_bound(first);
-  if (it == blocks.end()) return std::nullopt;
-  JournalRecord record{.type = RecordType::checkpoint_layers, .extent = it->first.extent};
-  for (size_t count = 0;
-       count < kMaximumLayerRecords && it != blocks.end() && it->first.extent == record.extent;
-       ++count, ++it) {
-    // A pending record repeats only the head and the layers that it changes.
-    const BlockKey key = it->first;
-    const VersionChain chain = get_latest_chain_ ? get_latest_chain_(key) : index_.get_chain(key);
-    record.layer_changes.push_back({.index = key.index});
-    for (const StoredVersion& stored : get_retained_versions(chain)) {
-      record.layer_changes.back().retained.push_back(LayerRecord::encode(stored));
-      if (++count % kMaximumLayerRecords != 0) continue;
-      append_record_(record);
-      record.layer_changes = {{.index = key.index}};
+std::optional<JournalRecord> CheckpointBuilder::make_head_layer_record(BlockKey first) const {
+  const LayerIndex& layers = index_.get_layers();
+  std::optional<BlockKey> group = layers.find_next_group(first);
+  if (!group) return std::nullopt;
+  JournalRecord record{.type = RecordType::checkpoint_head_layers, .extent = group->extent};
+  for (size_t size = 0; group && group->extent == record.extent && size < kHeadLayerRecordSize &&
+                        record.head_layers.size() < kMaximumRecordEntries;
+       group = layers.find_next_group({record.extent, group->index + EntryGroup::kSize})) {
+    HeadLayerGroup::Layers heads = layers.get_head_layers(*group);
+    for (BlockKey key = *group; Layer & layer : heads) {
+      // The replay applies this record after the pending one.
+      if (get_latest_chain_ && is_pending_(key)) layer = encode_head(get_latest_chain_(key)).layer;
+      ++key.index;
     }
-    record.layer_changes.back().head = encode_head(chain);
+    record.head_layers.push_back(
+        {group->index / EntryGroup::kSize, HeadLayerGroup(heads).get_bytes()});
+    size += record.head_layers.back().bytes.size();
+  }
+  return record;
+}
+
+std::optional<CheckpointCursor> CheckpointBuilder::append_layer_records(BlockKey first) const {
+  const LayerIndex& layers = index_.get_layers();
+  std::optional<BlockKey> key = layers.find_next_retaining_block(first);
+  if (!key) return std::nullopt;
+  JournalRecord record{.type = RecordType::checkpoint_layers, .extent = key->extent};
+  for (size_t count = 0; count < kMaximumLayerRecords && key && key->extent == record.extent;
+       key = layers.find_next_retaining_block({record.extent, key->index + 1})) {
+    // A pending record repeats only the head and the layers that it changes.
+    const VersionChain chain = get_latest_chain_ ? get_latest_chain_(*key) : index_.get_chain(*key);
+    record.layer_changes.push_back({.index = key->index});
+    for (const StoredVersion& stored : get_retained_versions(chain)) {
+      if (count++ % kMaximumLayerRecords == 0 && count > 1) {
+        append_record_(record);
+        record.layer_changes = {{.index = key->index}};
+      }
+      record.layer_changes.back().retained.push_back(LayerRecord::encode(stored));
+    }
+    const bool has_trim = !chain.empty() && chain.back().entry.is_trim_record();
+    if (has_trim) record.layer_changes.back().head = encode_head(chain);
+    if (has_trim || chain.size() < 2) ++count;
   }
   append_record_(record);
-  return get_cursor_after_record(record);
+  return {{CheckpointStage::layers, {record.extent, record.layer_changes.back().index + 1}}};
 }
 
 std::optional<PackedGroup> CheckpointBuilder::pack_group(BlockKey first) const {

@@ -40,6 +40,7 @@ class CheckpointBuilder {
   std::optional<JournalRecord> make_floor_record(ExtentId first_extent) const;
   std::optional<JournalRecord> make_trim_range_record(BlockKey first) const;
   std::optional<JournalRecord> make_block_record(BlockKey first) const;
+  std::optional<JournalRecord> make_head_layer_record(BlockKey first) const;
   std::optional<JournalRecord> make_index_record(const CheckpointCursor& cursor) const;
   std::optional<CheckpointCursor> append_layer_records(BlockKey first) const;
   /// Returns the group that starts at `first`, if a packed record can and should hold it.

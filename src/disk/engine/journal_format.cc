@@ -51,8 +51,12 @@ std::optional<CheckpointCursor> get_cursor_after_record(const JournalRecord& rec
         {CheckpointStage::blocks, {record.extent, (record.group->number + 1) * EntryGroup::kSize}}};
   }
   if (type == RecordType::checkpoint_layers && !record.layer_changes.empty()) {
-    const LayerChange& last = record.layer_changes.back();
-    return {{CheckpointStage::layers, {record.extent, last.index + (last.head ? 1 : 0)}}};
+    // The block can continue in the next record, and its repetition changes nothing.
+    return {{CheckpointStage::layers, {record.extent, record.layer_changes.back().index}}};
+  }
+  if (type == RecordType::checkpoint_head_layers && !record.head_layers.empty()) {
+    return {{CheckpointStage::head_layers,
+             {record.extent, (record.head_layers.back().number + 1) * EntryGroup::kSize}}};
   }
   return std::nullopt;
 }

@@ -41,6 +41,8 @@ enum class RecordType : uint8_t {
   /// Applies the `layer_changes` to blocks of `extent`.
   layer_change = 20,
   checkpoint_layers = 21,
+  /// Sets the `head_layers` of the blocks of `extent` that have an entry.
+  checkpoint_head_layers = 22,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that
@@ -133,6 +135,7 @@ struct JournalRecord {
   std::optional<LogPosition> log_position;
   uint64_t frame_number = 0;
   std::vector<LayerChange> layer_changes;
+  std::vector<PackedLayers> head_layers;
 };
 
 struct JournalPageHeader {
@@ -156,7 +159,15 @@ struct JournalHalf {
 };
 
 /// The parts of a checkpoint, in their order.
-enum class CheckpointStage : uint8_t { values, joins, floors, trim_ranges, blocks, layers };
+enum class CheckpointStage : uint8_t {
+  values,
+  joins,
+  floors,
+  trim_ranges,
+  blocks,
+  head_layers,
+  layers
+};
 
 /// The position at which a checkpoint continues.
 struct CheckpointCursor {

@@ -51,6 +51,9 @@ Result<void> RecordReplay::apply_record(const JournalRecord& record) {
     case RecordType::checkpoint_layers:
       is_valid = apply_layer_changes(record);
       break;
+    case RecordType::checkpoint_head_layers:
+      is_valid = apply_head_layers(record);
+      break;
     case RecordType::floor:
     case RecordType::checkpoint_floor:
       for (const JournalEntry& entry : record.entries) {
@@ -149,6 +152,15 @@ bool RecordReplay::apply_layer_changes(const JournalRecord& record) {
       return false;
     }
     state_.index.apply_layer_change(record.extent, change);
+    return true;
+  });
+}
+
+bool RecordReplay::apply_head_layers(const JournalRecord& record) {
+  return std::ranges::all_of(record.head_layers, [&](const PackedLayers& packed) {
+    const auto layers = HeadLayerGroup::unpack_layers(packed.bytes);
+    if (!layers || packed.number >= kMaximumExtentBlocks / EntryGroup::kSize) return false;
+    state_.index.merge_head_layers({record.extent, packed.number * EntryGroup::kSize}, *layers);
     return true;
   });
 }

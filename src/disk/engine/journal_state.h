@@ -32,6 +32,7 @@ class RecordReplay {
   bool apply_group(const JournalRecord& record);
   bool apply_trim_ranges(const JournalRecord& record);
   bool apply_layer_changes(const JournalRecord& record);
+  bool apply_head_layers(const JournalRecord& record);
   bool apply_chunk(const JournalRecord& record);
 
   JournalState& state_;

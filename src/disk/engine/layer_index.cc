@@ -15,6 +15,12 @@ uint32_t get_layer_record_size(uint32_t index, const StoredVersion& stored) {
          get_varint_size(std::to_underlying(stored.layer)) + slot_version_size;
 }
 
+/// Includes the group's share of the journal record that holds it.
+uint64_t get_group_checkpoint_size(const HeadLayerGroup& group) {
+  const size_t size = group.get_bytes().size();
+  return size == 0 ? 0 : size + size / 8 + kLayerRecordOverhead;
+}
+
 }  // namespace
 
 void count_retained_versions(RetainedSummary& summary, uint32_t index,
@@ -27,80 +33,203 @@ void count_retained_versions(RetainedSummary& summary, uint32_t index,
   }
 }
 
-const BlockLayers* LayerIndex::find_block(BlockKey key) const {
-  const auto found = blocks_.find(key);
-  return found == blocks_.end() ? nullptr : &found->second;
+const LayerIndex::ExtentLayers* LayerIndex::find_extent(ExtentId extent) const {
+  if (extents_.empty()) return nullptr;
+  const auto found = extents_by_hash_.find(extent);
+  return found != extents_by_hash_.end() ? found->second : nullptr;
+}
+
+const LayerIndex::Group* LayerIndex::find_group(BlockKey key) const {
+  const ExtentLayers* const layers = find_extent(key.extent);
+  if (layers == nullptr) return nullptr;
+  const auto found = layers->groups.find(key.index / EntryGroup::kSize);
+  return found != layers->groups.end() ? &found->second : nullptr;
+}
+
+std::span<const LayerIndex::RetainedRecord> LayerIndex::find_records(BlockKey key) const {
+  const Group* const group = find_group(key);
+  if (group == nullptr) return {};
+  return std::ranges::equal_range(group->records, key.index % EntryGroup::kSize, {},
+                                  &RetainedRecord::offset);
+}
+
+StoredVersion LayerIndex::decode_record(BlockKey key, const RetainedRecord& record) const {
+  StoredVersion stored{record.layer, {record.version, record.slot}, {}, record.is_corrupt};
+  if (record.has_slot_version) {
+    stored.slot_version = find_extent(key.extent)->slot_versions.at({key.index, record.layer});
+  }
+  return stored;
 }
 
 Layer LayerIndex::get_head_layer(BlockKey key) const {
-  const BlockLayers* const layers = find_block(key);
-  return layers == nullptr ? Layer::base : layers->head_layer;
+  const Group* const group = find_group(key);
+  return group != nullptr ? group->heads.get_layer(key.index % EntryGroup::kSize) : Layer::base;
 }
 
-void LayerIndex::set_block(BlockKey key, const StoredVersion& head,
-                           std::vector<StoredVersion> retained) {
-  erase_block(key);
-  if (head.layer == Layer::base && retained.empty()) return;
-  uint32_t checkpoint_size = get_layer_record_size(key.index, head);
-  for (const StoredVersion& stored : retained) {
-    checkpoint_size += get_layer_record_size(key.index, stored);
+HeadLayerGroup::Layers LayerIndex::get_head_layers(BlockKey key) const {
+  const Group* const group = find_group(key);
+  return group != nullptr ? group->heads.get_layers() : HeadLayerGroup::Layers{};
+}
+
+VersionChain LayerIndex::get_retained_versions(BlockKey key) const {
+  VersionChain chain;
+  for (const RetainedRecord& record : find_records(key))
+    chain.push_back(decode_record(key, record));
+  return chain;
+}
+
+StoredVersion LayerIndex::get_retained_version(VersionKey key) const {
+  const std::span records = find_records(key.block);
+  const auto end = std::ranges::upper_bound(records, key.limit, {}, &RetainedRecord::layer);
+  return end != records.begin() ? decode_record(key.block, *std::prev(end)) : StoredVersion{};
+}
+
+void LayerIndex::visit_retained_versions(BlockKey first, const RecordVisitor& visit) const {
+  const ExtentLayers* const layers = find_extent(first.extent);
+  if (layers == nullptr) return;
+  for (auto group = layers->groups.lower_bound(first.index / EntryGroup::kSize);
+       group != layers->groups.end(); ++group) {
+    for (const RetainedRecord& record : group->second.records) {
+      const uint32_t index = group->first * EntryGroup::kSize + record.offset;
+      if (index >= first.index && !visit(index, decode_record({first.extent, index}, record))) {
+        return;
+      }
+    }
   }
-  ExtentTotals& totals = totals_[key.extent];
-  data_block_count_ -= totals.summary.data_block_count;
-  count_retained_versions(totals.summary, key.index, retained, 1);
-  data_block_count_ += totals.summary.data_block_count;
-  ++totals.block_count;
-  record_bytes_ += checkpoint_size;
-  const bool has_covering_trim = head.entry.is_trim_record() && !retained.empty();
-  totals.covering_trim_count += has_covering_trim ? 1 : 0;
-  covering_trim_count_ += has_covering_trim ? 1 : 0;
-  blocks_.emplace(key,
-                  BlockLayers{head.layer, checkpoint_size, has_covering_trim, std::move(retained)});
 }
 
-void LayerIndex::erase_block(BlockKey key) {
-  const auto block = blocks_.find(key);
-  if (block == blocks_.end()) return;
-  ExtentTotals& totals = totals_.at(key.extent);
-  data_block_count_ -= totals.summary.data_block_count;
-  count_retained_versions(totals.summary, key.index, block->second.retained, -1);
-  data_block_count_ += totals.summary.data_block_count;
-  totals.covering_trim_count -= block->second.has_covering_trim ? 1 : 0;
-  covering_trim_count_ -= block->second.has_covering_trim ? 1 : 0;
-  if (--totals.block_count == 0) totals_.erase(key.extent);
-  record_bytes_ -= block->second.checkpoint_size;
-  blocks_.erase(block);
+void LayerIndex::count_extent(const ExtentLayers& layers, int64_t sign) {
+  data_block_count_ += sign * layers.summary.data_block_count;
+  covering_trim_count_ += sign * layers.covering_trim_count;
+  checkpoint_size_ += sign * layers.checkpoint_size;
+}
+
+void LayerIndex::count_block(ExtentLayers& layers, uint32_t index, const StoredVersion& head,
+                             std::span<const StoredVersion> retained, int sign) {
+  count_retained_versions(layers.summary, index, retained, sign);
+  uint64_t size = 0;
+  for (const StoredVersion& stored : retained) size += get_layer_record_size(index, stored);
+  if (!retained.empty() && head.entry.is_trim_record()) {
+    layers.covering_trim_count += sign;
+    // Its layer can still be unknown during a replay.
+    size += get_layer_record_size(index, {kHeadLimit, head.entry});
+  }
+  layers.record_count += sign * retained.size();
+  layers.checkpoint_size += sign * size;
+}
+
+void LayerIndex::update_group(BlockKey key, const auto& change) {
+  ExtentLayers*& layers = extents_by_hash_[key.extent];
+  if (layers == nullptr) layers = &extents_[key.extent];
+  count_extent(*layers, -1);
+  const uint32_t number = key.index / EntryGroup::kSize;
+  Group& group = layers->groups[number];
+  layers->checkpoint_size -= get_group_checkpoint_size(group.heads);
+  change(*layers, group);
+  layers->checkpoint_size += get_group_checkpoint_size(group.heads);
+  count_extent(*layers, 1);
+  if (group.heads.get_bytes().empty() && group.records.empty()) layers->groups.erase(number);
+  if (layers->groups.empty()) erase_extent(key.extent);
+}
+
+void LayerIndex::set_head_layers(BlockKey key, const HeadLayerGroup::Layers& layers) {
+  update_group(key, [&](ExtentLayers&, Group& group) { group.heads = HeadLayerGroup(layers); });
+}
+
+void LayerIndex::set_block(BlockKey key, const StoredVersion& previous_head,
+                           const StoredVersion& head, std::span<const StoredVersion> retained) {
+  const auto offset = static_cast<uint8_t>(key.index % EntryGroup::kSize);
+  if (head.layer != previous_head.layer) {
+    HeadLayerGroup::Layers layers = get_head_layers(key);
+    layers[offset] = head.layer;
+    set_head_layers(key, layers);
+  }
+  const VersionChain previous = get_retained_versions(key);
+  if (previous.empty() && retained.empty()) return;
+  update_group(key, [&](ExtentLayers& layers, Group& group) {
+    count_block(layers, key.index, previous_head, previous, -1);
+    count_block(layers, key.index, head, retained, 1);
+    for (const StoredVersion& stored : previous) {
+      layers.slot_versions.erase({key.index, stored.layer});
+    }
+    // A new vector has no spare capacity.
+    std::vector<RetainedRecord> records;
+    records.reserve(group.records.size() - previous.size() + retained.size());
+    const auto replaced =
+        std::ranges::equal_range(group.records, offset, {}, &RetainedRecord::offset);
+    records.assign(group.records.begin(), replaced.begin());
+    for (const StoredVersion& stored : retained) {
+      records.push_back({stored.layer, stored.entry.version, stored.entry.slot, offset,
+                         stored.is_corrupt, stored.slot_version.has_value()});
+      if (stored.slot_version) {
+        layers.slot_versions[{key.index, stored.layer}] = *stored.slot_version;
+      }
+    }
+    records.insert(records.end(), replaced.end(), group.records.end());
+    group.records = std::move(records);
+  });
 }
 
 void LayerIndex::erase_extent(ExtentId extent) {
-  while (totals_.contains(extent)) erase_block(blocks_.lower_bound({extent, 0})->first);
+  const ExtentLayers* const layers = find_extent(extent);
+  if (layers == nullptr) return;
+  count_extent(*layers, -1);
+  extents_by_hash_.erase(extent);
+  extents_.erase(extent);
+}
+
+std::optional<BlockKey> LayerIndex::find_next_group(BlockKey first) const {
+  for (auto it = extents_.lower_bound(first.extent); it != extents_.end(); ++it) {
+    const auto& groups = it->second.groups;
+    const auto group =
+        groups.lower_bound(it->first == first.extent ? first.index / EntryGroup::kSize : 0);
+    if (group != groups.end()) return BlockKey{it->first, group->first * EntryGroup::kSize};
+  }
+  return std::nullopt;
+}
+
+std::optional<BlockKey> LayerIndex::find_next_retaining_block(BlockKey first) const {
+  std::optional<BlockKey> next;
+  for (auto it = extents_.lower_bound(first.extent); !next && it != extents_.end(); ++it) {
+    if (it->second.record_count == 0) continue;
+    visit_retained_versions(std::max(first, {it->first, 0}),
+                            [&](uint32_t index, const StoredVersion& /*stored*/) {
+                              next = {it->first, index};
+                              return false;
+                            });
+  }
+  return next;
 }
 
 RetainedSummary LayerIndex::get_summary(ExtentId extent) const {
-  const auto found = totals_.find(extent);
-  return found == totals_.end() ? RetainedSummary{} : found->second.summary;
+  const ExtentLayers* const layers = find_extent(extent);
+  return layers != nullptr ? layers->summary : RetainedSummary{};
 }
 
 uint32_t LayerIndex::get_covering_trim_count(ExtentId extent) const {
-  const auto found = totals_.find(extent);
-  return found == totals_.end() ? 0 : found->second.covering_trim_count;
+  const ExtentLayers* const layers = find_extent(extent);
+  return layers != nullptr ? layers->covering_trim_count : 0;
 }
 
-std::vector<ExtentId> LayerIndex::list_extents() const {
-  const auto extents = std::views::keys(totals_);
-  return {extents.begin(), extents.end()};
+std::vector<ExtentId> LayerIndex::list_retaining_extents() const {
+  std::vector<ExtentId> extents;
+  for (const auto& [extent, layers] : extents_) {
+    if (layers.record_count > 0) extents.push_back(extent);
+  }
+  return extents;
 }
 
 std::vector<ExtentId> LayerIndex::list_corrupt_extents() const {
   std::vector<ExtentId> extents;
-  for (const auto& [extent, totals] : totals_) {
-    if (totals.summary.corrupt_block_count > 0) extents.push_back(extent);
+  for (const auto& [extent, layers] : extents_) {
+    if (layers.summary.corrupt_block_count > 0) extents.push_back(extent);
   }
   return extents;
 }
 
 uint64_t LayerIndex::get_checkpoint_size() const {
-  return record_bytes_ + totals_.size() * 2 * kRecordOverhead;
+  // Each of the two stages can end an extent with a record that is not full.
+  return checkpoint_size_ + extents_.size() * 3 * kRecordOverhead;
 }
 
 }  // namespace evac::store

@@ -1,68 +1,107 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
-#include <ranges>
 
 #include "disk/engine/block_key.h"
+#include "disk/engine/head_layer_group.h"
 #include "disk/engine/version_chain.h"
 #include "protocol/block.h"
 
 namespace evac::store {
 
-/// What the head's IndexEntry omits of a block.
-struct BlockLayers {
-  Layer head_layer = Layer::base;
-  /// The journal payload of the block in a checkpoint.
-  uint32_t checkpoint_size = 0;
-  /// The head is a trim record above another record.
-  bool has_covering_trim = false;
-  std::vector<StoredVersion> retained;
-};
-
 /// Adds `retained` to the totals in `summary`, or subtracts it if `sign` is -1.
 void count_retained_versions(RetainedSummary& summary, uint32_t index,
                              std::span<const StoredVersion> retained, int sign);
 
-/// The blocks of a disk that have a retained record, or a head outside Layer::base.
+/// What the entries of a disk's heads omit: the layers of the heads, and the retained records.
 class LayerIndex {
  public:
-  const std::map<BlockKey, BlockLayers>& get_blocks() const { return blocks_; }
-  /// Returns the elements of get_blocks() that belong to `extent`, from `first_index` on.
-  auto get_extent_blocks(ExtentId extent, uint32_t first_index = 0) const {
-    return std::ranges::subrange(blocks_.lower_bound({extent, first_index}),
-                                 blocks_.upper_bound({extent, UINT32_MAX}));
-  }
-  const BlockLayers* find_block(BlockKey key) const;
+  /// Takes the index of a block and one of its records, and returns whether to continue.
+  using RecordVisitor = std::function<bool(uint32_t, const StoredVersion&)>;
+
+  bool is_empty() const { return extents_.empty(); }
+  bool has_extent(ExtentId extent) const { return extents_by_hash_.contains(extent); }
   Layer get_head_layer(BlockKey key) const;
-  /// `head` has the block's entry, which a checkpoint repeats with its layer.
-  void set_block(BlockKey key, const StoredVersion& head, std::vector<StoredVersion> retained);
+  /// Returns those of the group that contains `key`.
+  HeadLayerGroup::Layers get_head_layers(BlockKey key) const;
+  void set_head_layers(BlockKey key, const HeadLayerGroup::Layers& layers);
+
+  bool has_retained_version(BlockKey key) const { return !find_records(key).empty(); }
+  VersionChain get_retained_versions(BlockKey key) const;
+  /// Returns the last retained record in the layers up to the limit, or version 0.
+  StoredVersion get_retained_version(VersionKey key) const;
+  /// In ascending order of index and layer.
+  void visit_retained_versions(BlockKey first, const RecordVisitor& visit) const;
+  /// Gives a block, whose head has been `previous_head`, the layer of `head` and `retained`.
+  void set_block(BlockKey key, const StoredVersion& previous_head, const StoredVersion& head,
+                 std::span<const StoredVersion> retained);
   void erase_extent(ExtentId extent);
 
+  /// Returns the first block of the first group from that of `first` on that has a head outside
+  /// Layer::base or a retained record. Like the next method, it continues in later extents.
+  std::optional<BlockKey> find_next_group(BlockKey first) const;
+  /// Returns the first block from `first` on that has a retained record.
+  std::optional<BlockKey> find_next_retaining_block(BlockKey first) const;
+
   RetainedSummary get_summary(ExtentId extent) const;
-  std::vector<ExtentId> list_extents() const;
+  /// Returns the extents that have a retained record.
+  std::vector<ExtentId> list_retaining_extents() const;
   std::vector<ExtentId> list_corrupt_extents() const;
   /// Counts the heads that are trim records above another record, which no floor erases.
   uint32_t get_covering_trim_count(ExtentId extent) const;
   uint64_t get_covering_trim_count() const { return covering_trim_count_; }
   /// Counts only retained records.
   uint64_t get_data_block_count() const { return data_block_count_; }
-  /// An upper bound of the journal payload that the blocks take in a checkpoint.
+  /// An upper bound of the journal payload that this index takes in a checkpoint.
   uint64_t get_checkpoint_size() const;
 
  private:
-  struct ExtentTotals {
+  /// A StoredVersion in half of its size.
+  struct RetainedRecord {
+    Layer layer = Layer::base;
+    Version version;
+    uint32_t slot = 0;
+    /// Of its block in the group.
+    uint8_t offset = 0;
+    bool is_corrupt = false;
+    bool has_slot_version = false;
+  };
+  struct Group {
+    HeadLayerGroup heads;
+    /// In ascending order of offset and layer.
+    std::vector<RetainedRecord> records;
+  };
+  struct ExtentLayers {
+    /// By number, those that have a head outside Layer::base or a record.
+    boost::container::flat_map<uint32_t, Group> groups;
+    std::map<VersionAddress, Version> slot_versions;
     RetainedSummary summary;
-    uint32_t block_count = 0;
+    uint64_t record_count = 0;
     uint32_t covering_trim_count = 0;
+    uint64_t checkpoint_size = 0;
   };
 
-  void erase_block(BlockKey key);
+  const ExtentLayers* find_extent(ExtentId extent) const;
+  const Group* find_group(BlockKey key) const;
+  std::span<const RetainedRecord> find_records(BlockKey key) const;
+  StoredVersion decode_record(BlockKey key, const RetainedRecord& record) const;
+  /// Calls `change(ExtentLayers&, Group&)`, and updates the totals of the disk.
+  void update_group(BlockKey key, const auto& change);
+  /// Adds `layers` to the totals of the disk, or subtracts it if `sign` is -1.
+  void count_extent(const ExtentLayers& layers, int64_t sign);
+  /// Likewise adds the records of the block at `index` to the totals of `layers`.
+  static void count_block(ExtentLayers& layers, uint32_t index, const StoredVersion& head,
+                          std::span<const StoredVersion> retained, int sign);
 
-  std::map<BlockKey, BlockLayers> blocks_;
-  std::map<ExtentId, ExtentTotals> totals_;
+  std::map<ExtentId, ExtentLayers> extents_;
+  /// As in BlockIndex.
+  boost::unordered_flat_map<ExtentId, ExtentLayers*> extents_by_hash_;
   uint64_t data_block_count_ = 0;
   uint64_t covering_trim_count_ = 0;
-  uint64_t record_bytes_ = 0;
+  uint64_t checkpoint_size_ = 0;
 };
 
 }  // namespace evac::store

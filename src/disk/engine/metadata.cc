@@ -69,7 +69,7 @@ std::optional<JournalPosition> Metadata::find_superseding_write(VersionKey key,
 bool Metadata::has_layers(BlockKey key) const {
   const PendingWrite* const pending = pending_writes_.find_latest(key);
   return pending != nullptr ? pending->layered != nullptr
-                            : index_.get_layers().find_block(key) != nullptr;
+                            : index_.get_layers().get_head_layer(key) != Layer::base;
 }
 
 VersionChain Metadata::get_latest_chain(BlockKey key) const {
@@ -361,11 +361,12 @@ void Metadata::drop_extent(ExtentId extent, uint64_t frame_number) {
       return true;
     });
   }
-  for (const auto& [key, layers] : index_.get_layers().get_extent_blocks(extent)) {
-    for (const StoredVersion& stored : layers.retained) {
-      if (stored.entry.has_slot()) drop.slots.push_back(stored.entry.slot);
-    }
-  }
+  index_.get_layers().visit_retained_versions({extent},
+                                              [&](uint32_t /*index*/, const StoredVersion& stored) {
+                                                if (stored.entry.has_slot())
+                                                  drop.slots.push_back(stored.entry.slot);
+                                                return true;
+                                              });
   for (const PendingWrite& write : pending_writes_.drop_extent(extent)) {
     // A change of version has the slot of the index entry.
     if (write.claim.entry.has_slot() && !write.slot_version) {

@@ -27,13 +27,14 @@ Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState&
       for (uint64_t count = 0; it != extents.end() && count < kBlocksPerJob; ++it) {
         allocator.restore_extent(it->first, it->second, shared_slots);
         count += it->second.get_data_block_count();
+        state.index.get_layers().visit_retained_versions(
+            {it->first}, [&](uint32_t /*index*/, const StoredVersion& stored) {
+              if (stored.entry.has_slot()) restore_slot(allocator, stored.entry.slot, shared_slots);
+              ++count;
+              return true;
+            });
       }
     });
-  }
-  for (const auto& [key, layers] : state.index.get_layers().get_blocks()) {
-    for (const StoredVersion& stored : layers.retained) {
-      if (stored.entry.has_slot()) restore_slot(allocator, stored.entry.slot, shared_slots);
-    }
   }
   take_ring_slots(layout, allocator, shared_slots);
   co_return shared_slots;

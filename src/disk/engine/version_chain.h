@@ -66,7 +66,7 @@ struct LayerChange {
   Layer first_erased_layer = Layer::base;
   Layer end_erased_layer = Layer::base;
   std::vector<LayerRecord> retained;
-  /// Absent only in a checkpoint, if the block continues in the next journal record.
+  /// A checkpoint repeats only a trim record, which a floor has erased during the replay.
   std::optional<LayerRecord> head;
 };
 

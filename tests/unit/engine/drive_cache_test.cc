@@ -23,7 +23,7 @@ class DriveCacheTest : public testing::Test, protected StoreFixture {
     return runtime.run(store->start_read_back()).value();
   }
   bool is_cached(uint32_t index, ReadBackMark mark) const {
-    return store->has_cached_block(make_extent(0), std::array{index}, mark);
+    return store->has_cached_block(make_extent(0), std::array{VersionAddress{index}}, mark);
   }
 };
 
@@ -46,10 +46,10 @@ TEST_F(DriveCacheTest, LargeCopyEvictsItself) {
   const ReadBackMark mark = copy_blocks(kExtentBlocks);
   EXPECT_FALSE(is_cached(0, mark));
   EXPECT_TRUE(is_cached(kExtentBlocks - 1, mark));
-  std::vector<uint32_t> indices(kExtentBlocks / 2);
-  std::iota(indices.begin(), indices.end(), 0);
-  EXPECT_EQ(runtime.run(store->read_back_blocks(make_extent(0), indices, IoPriority::evacuation)),
-            indices);
+  std::vector<VersionAddress> addresses;
+  for (uint32_t index = 0; index < kExtentBlocks / 2; ++index) addresses.push_back({index});
+  EXPECT_EQ(runtime.run(store->read_back_blocks(make_extent(0), addresses, IoPriority::evacuation)),
+            std::vector(addresses.size(), true));
   EXPECT_FALSE(is_cached(kExtentBlocks - 1, mark));
   read_byte_count = 0;
   runtime.run(store->evict_drive_cache(mark, IoPriority::evacuation));

@@ -112,7 +112,7 @@ std::map<BlockKey, VersionChain> LoggedWrites::get_logged_chains(
 
 void LoggedWrites::count_logged_versions(RetainedSummary& summary,
                                          std::optional<ExtentId> extent) const {
-  if (layered_frame_count_ == 0 && index_.get_layers().get_blocks().empty()) return;
+  if (layered_frame_count_ == 0 && index_.get_layers().is_empty()) return;
   for (const auto& [key, chain] : get_logged_chains(extent)) {
     count_retained_versions(summary, key.index, get_retained_versions(chain), 1);
     count_retained_versions(summary, key.index, get_retained_versions(index_.get_chain(key)), -1);
@@ -180,8 +180,7 @@ ExtentSummary LoggedWrites::get_summary(ExtentId extent) const {
   ExtentSummary summary = index_.get_summary(extent);
   for (const Frame* frame : list_visible_frames(extent)) {
     const BlockInfo stored = index_.get_block_info(frame->get_key());
-    const bool has_record =
-        stored.state != BlockState::zero || stored.version > summary.version_floor;
+    const bool has_record = !is_hole(stored, summary.version_floor);
     summary.digest += hash_block(stored.index, frame->block.version) -
                       (has_record ? hash_block(stored.index, stored.version) : 0);
     if (!frame->block.data.empty()) ++summary.data_block_count;
