@@ -1,6 +1,6 @@
 # A replaced disk stays offline if its server reads another path late
 
-Open. No data is lost, but extents keep two copies for the grace period, 10 minutes by default.
+Fixed. No data was lost, but extents kept two copies for the grace period, 10 minutes by default.
 
 ## Symptom
 
@@ -25,9 +25,8 @@ answer is never revised, so disk-4 stays `offline` instead of `failed`. The sche
 it should for an offline disk: it starts no move during the grace period. The simulation expects the
 repair of a destroyed disk at once, and rightly so.
 
-A path that hangs for 5 s has the same effect as a shard without a controller. The expected failure
-`MarksAReplacedDiskAsFailedOnceAHungPathHasBeenRead` uses that, and shows that the next start of the
-server marks the disk as failed.
+A path that hangs for 5 s has the same effect as a shard without a controller. The test
+`MarksAReplacedDiskAsFailedOnceAHungPathHasBeenRead` uses that.
 
 ## Wrong guesses
 
@@ -42,11 +41,11 @@ counts open transitions that nothing works on.
 | Wait for all paths without a timeout | One hung path would keep a new or renamed disk of that server from serving. |
 | Wait without a timeout only for a path without a disk | `add_missing_disks` fails every recorded disk at that path which the request lacks, so the late request would fail a disk that `disk add` has registered there meanwhile. |
 | Repeat the registration later | It rewrites the record of a disk that is serving, and must not revive one that has failed since. |
-| Report the missing disk by its UUID (proposed) | After a registration with `keeps_recorded_disk`, a task of the shard waits until `may_hold_disk` is false, or the disk is found. It then names the UUID and the record's `shard_instance`. The controller marks the disk as failed only if it is still offline with that instance. |
+| Report the missing disk by its UUID (chosen) | After a registration with `keeps_recorded_disk`, a task of the shard waits until `may_hold_disk` is false, or the disk is found. It then names the UUID and the record's `shard_instance`. The controller marks the disk as failed only if its record still has that server and instance. |
 
-None is implemented. `failed` promises that no process serves the disk, and synchronizations rely on
-that, so the new message needs tests against a concurrent `disk add` and a disk that has moved to
-another server.
+`failed` promises that no process serves the disk, and synchronizations rely on that. Every registration
+changes the instance, so a delayed report cannot fail a disk that `disk add` or another server has registered since.
+The cost is one timer a second for each such disk while a path stays unreadable.
 
 ## Earlier runs
 

@@ -63,6 +63,13 @@ struct DiskRegistration {
   bool is_log_device = false;
 };
 
+/// A recorded disk that is at no path of its server.
+struct MissingDisk {
+  Uuid uuid;
+  /// Of its record. A disk that has been registered since has another one.
+  Uuid shard_instance;
+};
+
 struct RegisterDisksRequest {
   static constexpr Method kMethod = Method::register_disks;
   static constexpr size_t kPositionalFieldCount = 7;
@@ -84,6 +91,8 @@ struct RegisterDisksRequest {
   std::vector<DiskRegistration> disks;
   /// The revision of the shard's view when it first sent the request.
   std::optional<Revision> view_revision;
+  /// A disk that an earlier registration had to keep.
+  std::optional<MissingDisk> missing_disk;
 };
 
 /// Commits a write fence at `version`, if the extent still has `epoch` and is not moving.

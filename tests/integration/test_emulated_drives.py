@@ -52,6 +52,8 @@ def test_zoned_drive_is_refused_and_replugged_drive_returns(start_cluster, tmp_p
                     "-device", "nvme,drive=image,serial=NV0") as guest:
         start_guest_server(cluster, guest, tmp_path / "monitor", port)
         disk_id = wait_for_nvme_disk(guest)
+        # A slow guest can also complete an addition whose command has lost its connection.
+        assert wait_for_nvme_disk(guest) == disk_id
         guest.run(f"{MODPROBE} scsi_debug zbc=managed dev_size_mb=128 zone_size_mb=4 "
                   "zone_nr_conv=2 sector_size=4096 delay=0")
         guest.run("until test -b /dev/sda; do sleep 0.2; done")

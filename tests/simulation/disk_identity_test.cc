@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "keys/key_ring.h"
+#include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
 #include "simulation/scripted_cluster.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::disk_identity_test {
 namespace {
@@ -187,10 +187,43 @@ TEST_P(DiskIdentityTest, MarksAReplacedDiskAsFailedOnceAHungPathHasBeenRead) {
     cluster.inject_faults(slots[0], {.heal = true});
     co_await sleep_for(kSettleTime);
     EXPECT_TRUE(get_record(0).is_online());
-    EXPECT_KNOWN_FAILURE(EXPECT_EQ(map.find_disk(replaced_disk)->presence, DiskPresence::failed));
-    // The next start reads all paths in time.
-    co_await restart_server(0, [] {});
     EXPECT_EQ(map.find_disk(replaced_disk)->presence, DiskPresence::failed);
+    co_return {};
+  });
+}
+
+TEST_P(DiskIdentityTest, KeepsARenamedDiskThatAHungPathHolds) {
+  run_with_volume([&](VolumeClient& /*client*/) -> Task<Result<void>> {
+    co_await restart_server(0, [&] {
+      std::swap(slots[0].image, slots[1].image);
+      cluster.inject_faults(slots[0], {.hang = Hang()});
+    });
+    cluster.inject_faults(slots[0], {.heal = true});
+    co_await sleep_for(kSettleTime);
+    EXPECT_TRUE(get_record(0).is_online() && get_record(1).is_online());
+    EXPECT_EQ(count_failure_events(), 0);
+    co_return {};
+  });
+}
+
+TEST_P(DiskIdentityTest, IgnoresTheReportOfAMissingDiskThatHasBeenRegisteredSince) {
+  run_with_volume([&](VolumeClient& client) -> Task<Result<void>> {
+    const DiskRecord former = get_record(0);
+    co_await restart_server(0, [] {});
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        RegisterDisksRequest{.server = former.server,
+                             .cluster_id = map.get_cluster()->id,
+                             .missing_disk = MissingDisk{former.uuid, former.shard_instance}}));
+    co_await sleep_for(kSettleTime);
+    EXPECT_EQ(count_failure_events(), 0);
+    co_return {};
+  });
+}
+
+TEST_P(DiskIdentityTest, ARepeatedAdditionReturnsTheServedDisk) {
+  run_with_volume([&](VolumeClient& client) -> Task<Result<void>> {
+    for (const size_t index : {0, 1})
+      EXPECT_EQ(EVAC_CO_TRY(co_await add_disk(client, slots[index])).disk, ids[index]);
     co_return {};
   });
 }

@@ -17,17 +17,20 @@ void add_missing_disks(const RegisterDisksRequest& request, const std::vector<Di
   std::vector<KeyValue> events;
   for (const DiskRecord* stored : state.list_server_disks(request.server)) {
     const auto found = std::ranges::find(request.disks, stored->path, &DiskRegistration::path);
-    if (stored->is_lost() || contains_disk(present, stored->id) || found == request.disks.end() ||
-        found->keeps_recorded_disk) {
+    const bool is_replaced = found != request.disks.end() && !found->keeps_recorded_disk;
+    const bool is_missing = request.missing_disk && request.missing_disk->uuid == stored->uuid &&
+                            request.missing_disk->shard_instance == stored->shard_instance;
+    if (stored->is_lost() || contains_disk(present, stored->id) || !(is_replaced || is_missing))
       continue;
-    }
     DiskRecord record = *stored;
     record.presence = DiskPresence::failed;
     add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
-    events.push_back(
-        encode_event("failed", record.id,
-                     fmt::format("server={} finds {} at path={}", request.server,
-                                 found->uuid ? "another disk" : "no readable disk", record.path)));
+    const char* contents = !is_replaced  ? "the disk neither elsewhere nor"
+                           : found->uuid ? "another disk"
+                                         : "no readable disk";
+    events.push_back(encode_event(
+        "failed", record.id,
+        fmt::format("server={} finds {} at path={}", request.server, contents, record.path)));
   }
   events.resize(
       std::min(events.size(), Transaction::kMaximumSize - 1 - transaction.changes.size()));

@@ -306,13 +306,26 @@ Task<Result<std::vector<std::string>>> DiskOpener::update_used_paths(
   co_return decode_value<Paths>(*content);
 }
 
-Task<bool> DiskOpener::has_recorded_disk_moved(std::string path, std::optional<Uuid> uuid) {
+Task<std::vector<DiskRecord>> DiskOpener::list_possibly_moved_disks(std::string path,
+                                                                    std::optional<Uuid> uuid) {
+  std::vector<DiskRecord> records;
   for (const DiskRecord& record : std::vector(records_.disks)) {
     if (record.path != path || record.is_lost() || record.uuid == uuid) continue;
     co_await context_.survey.wait_for_all_paths();
-    if (context_.survey.may_hold_disk(record.uuid, path)) co_return true;
+    if (context_.survey.may_hold_disk(record.uuid, path)) records.push_back(record);
   }
-  co_return false;
+  co_return records;
+}
+
+std::optional<DiskId> DiskOpener::find_served_disk(const DiskSpecification& specification) const {
+  for (const DiskRecord& record : records_.disks) {
+    if (record.is_online() && !record.is_slow && record.path == specification.path &&
+        record.is_log_device == specification.is_log_device &&
+        context_.survey.is_open(record.uuid, record.path)) {
+      return record.id;
+    }
+  }
+  return std::nullopt;
 }
 
 bool DiskOpener::is_path_vacated(const std::string& path) const {

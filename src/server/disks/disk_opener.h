@@ -34,8 +34,12 @@ class DiskOpener {
   /// Formats a blank device if `is_added` or if the server has never had a disk at that path.
   Task<Result<std::unique_ptr<BlockStore>>> open_disk(DiskSpecification specification,
                                                       bool is_added);
-  /// True if the map records another disk than `uuid` at `path`, which may be at another path now.
-  Task<bool> has_recorded_disk_moved(std::string path, std::optional<Uuid> uuid);
+  /// Returns the disks other than `uuid` that the map records at `path`, and that may be at another
+  /// path now.
+  Task<std::vector<DiskRecord>> list_possibly_moved_disks(std::string path,
+                                                          std::optional<Uuid> uuid);
+  /// Returns the disk in that role which a shard of this server serves at that path.
+  std::optional<DiskId> find_served_disk(const DiskSpecification& specification) const;
   /// True if the disk at `path` was removed, and no other one has been added there.
   bool is_path_vacated(const std::string& path) const;
   /// Returns the other cluster whose disk was last found at `path`.

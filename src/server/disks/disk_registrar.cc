@@ -161,8 +161,11 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
       co_return std::unexpected(store.error());
     }
   }
-  disk->registration.keeps_recorded_disk =
-      co_await opener_.has_recorded_disk_moved(path, disk->registration.uuid);
+  for (const DiskRecord& record :
+       co_await opener_.list_possibly_moved_disks(path, disk->registration.uuid)) {
+    disk->registration.keeps_recorded_disk = true;
+    attachments_.spawn(report_disk_if_missing(record));
+  }
   pending_disks_.push_back(disk);
   if (disk->store) shard_.disks.start_registration(*disk->store);
   opening_ended_.notify_all();
@@ -170,6 +173,27 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
   if (!store) co_return std::unexpected(store.error());
   if (!*disk->result) added_paths_.erase(path);
   co_return *disk->result;
+}
+
+Task<void> DiskRegistrar::report_disk_if_missing(DiskRecord record) {
+  do {
+    co_await sleep_for(kRegistrationRetryInterval);
+    if (context_.survey.has_found_disk(record.uuid)) co_return;
+  } while (context_.survey.may_hold_disk(record.uuid, record.path));
+  RegisterDisksRequest request = make_request();
+  request.missing_disk = {record.uuid, record.shard_instance};
+  if (const auto response = co_await call_until_answered(shard_.controllers, request); !response) {
+    log_message(LogLevel::warning, "cannot report a missing disk: disk={} cause={}", record.id,
+                response.error().message);
+  }
+}
+
+RegisterDisksRequest DiskRegistrar::make_request() const {
+  RegisterDisksRequest request{options_.server,      options_.rack,
+                               options_.shard_index, options_.advertised_address,
+                               shard_.instance,      shard_.view.get_cluster().id};
+  request.view_revision = shard_.view.get_revision();
+  return request;
 }
 
 Task<Error> DiskRegistrar::run_registrations() {
@@ -198,10 +222,7 @@ Task<Error> DiskRegistrar::run_registrations() {
 }
 
 Task<Result<void>> DiskRegistrar::register_disks(std::vector<std::shared_ptr<PendingDisk>> disks) {
-  RegisterDisksRequest request{options_.server,      options_.rack,
-                               options_.shard_index, options_.advertised_address,
-                               shard_.instance,      shard_.view.get_cluster().id};
-  request.view_revision = shard_.view.get_revision();
+  RegisterDisksRequest request = make_request();
   for (const auto& disk : disks) request.disks.push_back(disk->registration);
   const ScopeExit end_registration([&] {
     for (const DiskRegistration& disk : request.disks) {
@@ -257,12 +278,20 @@ Task<Result<AddDiskRequest::Response>> DiskRegistrar::add_disk(const AddDiskRequ
     co_return make_error(ErrorCode::timeout, "the device does not answer");
   };
   std::vector<Task<Result<DiskId>>> tasks;
-  tasks.push_back(attach_disk({.path = request.path,
-                               .size_bytes = request.size_bytes,
-                               .is_log_device = request.is_log_device},
-                              /*is_added=*/true));
+  const DiskSpecification specification{.path = request.path,
+                                        .size_bytes = request.size_bytes,
+                                        .is_log_device = request.is_log_device};
+  tasks.push_back(attach_disk(specification, /*is_added=*/true));
   tasks.push_back(detect_hang());
-  const DiskId id = EVAC_CO_TRY(co_await wait_for_first(std::move(tasks)));
+  const Result<DiskId> attached = co_await wait_for_first(std::move(tasks));
+  // The server itself holds the lock after an earlier addition, or if it has found a returned
+  // drive. On a slow machine, the wait for that lock counts as a hang.
+  if (!attached && (attached.error().code == ErrorCode::conflict ||
+                    attached.error().code == ErrorCode::timeout)) {
+    if (const std::optional<DiskId> served = opener_.find_served_disk(specification))
+      co_return AddDiskRequest::Response{*served};
+  }
+  const DiskId id = EVAC_CO_TRY(attached);
   const std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(id);
   co_await shard_.view.get_advance_signal().wait_until(get_now() + kLoadTimeout,
                                                        [&] { return !disk || disk->is_loaded; });

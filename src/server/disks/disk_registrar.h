@@ -33,6 +33,9 @@ class DiskRegistrar {
   Task<void> run_attachment(DiskSpecification specification);
   Task<void> log_stalled_opening(std::string path);
   Task<Result<DiskId>> attach_disk(DiskSpecification specification, bool is_added);
+  /// Has the disk of `record` marked as failed once every path has been read without finding it.
+  Task<void> report_disk_if_missing(DiskRecord record);
+  RegisterDisksRequest make_request() const;
   Task<Result<void>> register_disks(std::vector<std::shared_ptr<PendingDisk>> disks);
   Result<DiskId> host_disk(PendingDisk& disk, DiskId id, Revision start_revision);
   Task<Result<AddDiskRequest::Response>> add_disk(const AddDiskRequest& request);

@@ -51,6 +51,12 @@ bool DiskSurvey::has_found_disk(Uuid disk) const {
                              [&](const auto& element) { return element.second == disk; });
 }
 
+bool DiskSurvey::is_open(Uuid disk, const std::string& path) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = contents_.find(path);
+  return found != contents_.end() && found->second == disk && !closed_paths_.contains(path);
+}
+
 void DiskSurvey::add_unlocking_disks(int32_t count) {
   const std::scoped_lock lock(mutex_);
   unlocking_count_ += count;

@@ -30,6 +30,8 @@ class DiskSurvey {
   Task<void> wait_for_all_paths() const;
 
   bool has_found_disk(Uuid disk) const;
+  /// True if `disk` was last found at `path`, and has not been closed since.
+  bool is_open(Uuid disk, const std::string& path) const;
   /// Returns how long an opening disk waits for the ring of `host`, before that counts as lost.
   /// Returns nothing while a shard or a disk waits for a controller or a key.
   std::optional<Duration> get_ring_timeout(Uuid host) const;
