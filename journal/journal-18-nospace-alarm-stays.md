@@ -1,12 +1,17 @@
-# etcd's NOSPACE alarm outlasts its cause (open)
+# etcd's NOSPACE alarm outlasted its cause
 
 - **Found by** a developer (a model), as a documented limit.
 - **Symptom.** The map takes no change until an operator runs `etcdctl defrag` and `etcdctl alarm disarm`. No data is lost.
 - **Cause.** etcd never ends the alarm by itself, and nothing else does.
-- **Fix.** None was tried. A controller would have to defragment the members, which blocks each one, and tell a passing cause from a lasting one.
-  Disarming alone would pass the test, which raises the alarm by a request. A database at its quota shrinks only by defragmentation, so etcd would raise a real alarm again.
-  Unattended defragmentation was rejected, because it would turn a refusal into a risk to the map: etcd crashes if it runs out of space meanwhile (etcd issue 18810).
-- **Test.** `test_nospace_alarm_ends_once_etcd_has_space` is expected to fail.
+- **Fix.** The launcher's forked process defragments its full member, and then disarms every such alarm. A member that is still full raises it again, so the members need no coordination.
+- **Test.** `EndsTheNoSpaceAlarmOnceItsCauseHasEnded` fills a database with a small quota.
+- **Cost.** One status request to each member every 2 s. All members can be defragmenting at once, and the map is then unreadable too.
+
+| Option | Flaw |
+|---|---|
+| Only disarm | A database at its quota shrinks only by defragmentation, so etcd raises the alarm again. |
+| A controller defragments the members in turn | etcd crashes if its file system fills up meanwhile (etcd issue 18810), and only a local process knows the free space. |
+| Each member ends only its own alarm | A rejoin changes its id, and the alarm of the former id stays. |
 
 ## A cold start without one member
 

@@ -18,3 +18,15 @@ both other members answer, because the restarted member would otherwise wait and
 **Cost.** Two loopback TLS handshakes per member every 2.5 s; CPU not measured.
 
 **Limits.** A listener that fails before the probe has connected to it, or on two members at once, needs a manual restart. No data is discarded then.
+
+## A healthy member was killed
+
+**Symptom.** On a host that was very short of CPU time, the monitor once killed a working member. Three attempts to reproduce that, with
+`SCHED_IDLE` and with `SIGSTOP`, failed, so the cause is reasoned: a handshake takes far more CPU time than the 16 responses that it was compared with.
+
+**Fix.** If the handshake is late, the monitor also opens a connection that starts with no TLS record. A working listener closes it without any
+cryptography. Only if neither connection ends during 16 further responses is the member killed. etcd logs each such connection, so it is not the regular probe.
+
+**Test.** `SparesAMemberWithSlowHandshakesUntilItsListenerFails`, with a simulated member.
+
+**Cost.** The detection takes 2 s longer.

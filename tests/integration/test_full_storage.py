@@ -3,8 +3,6 @@
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from harness.cluster import MIB
 from harness.polling import wait_until
 from test_health_checks import SMALL_CLUSTER, raise_nospace_alarm
@@ -23,15 +21,6 @@ def test_server_waits_for_the_end_of_the_nospace_alarm(start_cluster):
     wait_until(lambda: "serving disk" in log_path.read_text().partition("NOSPACE")[2],
                "the registration")
     cluster.wait_until_healthy()
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="Only an operator disarms the alarm.")
-def test_nospace_alarm_ends_once_etcd_has_space(start_cluster):
-    cluster = start_cluster(**SMALL_CLUSTER)
-    raise_nospace_alarm(cluster)
-    command = ("volume", "create", "scans", "--size", "1MiB")
-    wait_until(lambda: cluster.run(*command, expected_status=None).returncode == 0,
-               "a change of the map", timeout=5)
 
 
 def test_loss_is_not_accepted_if_its_ranges_cannot_be_written(start_cluster):

@@ -15,7 +15,8 @@ target_link_libraries(simulate evac_scenario)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
 add_executable(simulation_test EXCLUDE_FROM_ALL ${test_sources})
-target_link_libraries(simulation_test evac_fleet_model evac_scenario GTest::gmock GTest::gtest_main)
+target_link_libraries(simulation_test evac_etcd evac_fleet_model evac_scenario GTest::gmock
+                      GTest::gtest_main)
 
 evac_enable_unity_build(evac_simulation)
 evac_enable_unity_build(evac_scenario)

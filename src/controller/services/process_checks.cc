@@ -70,7 +70,8 @@ void check_alarms(const std::set<std::string>& alarms, Checks& checks) {
          fmt::format("etcd has the alarm {}, so the map cannot change: no disk is drained or "
                      "repaired, and no new connection can write",
                      alarm),
-         alarm == "NOSPACE" ? "Run `etcdctl defrag` on one member after another, but on none that "
+         alarm == "NOSPACE" ? "If it lasts, the members' logs say why. Without TLS, run `etcdctl "
+                              "defrag` on one member after another, but on none that "
                               "is rejoining or lagging, then `etcdctl alarm disarm`."
                             : "Restart the member whose hash differs from the others in `etcdctl "
                               "endpoint hashkv --cluster`, then run `etcdctl alarm disarm`."});

@@ -107,7 +107,7 @@ std::vector<std::string> build_arguments(const EtcdMemberOptions& options, const
       "--strict-reconfig-check=false",
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",
-      "--quota-backend-bytes=8589934592",
+      fmt::format("--quota-backend-bytes={}", options.quota_bytes),
       // Bounds the log that a member keeps in memory and that a rejoining one replays.
       "--snapshot-count=5000",
       // A transaction of Transaction::kMaximumSize changes also stores its commit id.

@@ -46,6 +46,8 @@ struct EtcdMemberOptions {
   /// Enables mutual TLS on both ports. The certificate needs kEtcdRole and the advertised hosts.
   /// Every certificate of the authority has full access, so give etcd an authority of its own.
   std::optional<TlsFiles> tls;
+  /// The size of the database at which etcd raises the alarm NOSPACE.
+  uint64_t quota_bytes = uint64_t{8} << 30U;
   /// The major, minor and patch version of `etcd_binary`. normalize_options sets it.
   std::array<int, 3> etcd_version{};
 };

@@ -11,6 +11,8 @@ constexpr Duration kProbeInterval = 2s;
 constexpr Duration kPeerTimeout = 4s;
 /// Responses are counted instead of time, so that a paused or starved member is not restarted.
 constexpr size_t kResponseCount = 16;
+/// etcd logs each malformed handshake, so one is sent only after this many responses.
+constexpr size_t kSuspicionResponseCount = 4;
 constexpr Duration kResponseInterval = 500ms;
 
 /// etcd answers it on both ports without its log, and a launcher refuses it with a response.
@@ -34,24 +36,44 @@ struct PortPoller {
   size_t response_count = 0;
 };
 
-/// True if either port keeps answering while a new connection to `port` is neither served nor
+/// Completes once the server has closed a connection that starts with no TLS record. That takes as
+/// little CPU time as a response, whereas a valid handshake can take a hundred times as much.
+Task<void> send_malformed_handshake(Network& tcp, std::string address) {
+  const auto stream = co_await tcp.connect(std::move(address));
+  std::array<std::byte, 64> bytes{};
+  if (!stream || !co_await write_all(**stream, bytes)) co_return;
+  const iovec buffer{bytes.data(), bytes.size()};
+  std::ignore = co_await (*stream)->read_some({&buffer, 1});
+}
+
+/// True if either port keeps answering while new connections to `port` are neither served nor
 /// refused. The poller of a failed listener cannot reconnect, so the other one also counts.
-Task<bool> has_listener_failed(Network& network, const PortPoller& port, const PortPoller& other) {
+Task<bool> has_listener_failed(MonitorNetworks networks, const PortPoller& port,
+                               const PortPoller& other) {
   // A starting member serves its peer port long before its client port.
   if (port.response_count == 0) co_return false;
-  HttpClient fresh(network, port.address);
+  HttpClient fresh(networks.tls, port.address);
   bool is_pending = true;
   const auto send_request = [&]() -> Task<void> {
     std::ignore = co_await request_version(fresh);
     is_pending = false;
   };
+  const auto send_malformed_request = [&]() -> Task<void> {
+    co_await send_malformed_handshake(networks.tcp, port.address);
+    is_pending = false;
+  };
+  const auto wait_for_responses = [&](size_t count) -> Task<void> {
+    const size_t port_limit = port.response_count + count;
+    const size_t other_limit = other.response_count + count;
+    while (is_pending && port.response_count < port_limit && other.response_count < other_limit) {
+      co_await sleep_for(kResponseInterval);
+    }
+  };
   TaskScope requests;
   requests.spawn(send_request());
-  const size_t port_limit = port.response_count + kResponseCount;
-  const size_t other_limit = other.response_count + kResponseCount;
-  while (is_pending && port.response_count < port_limit && other.response_count < other_limit) {
-    co_await sleep_for(kResponseInterval);
-  }
+  co_await wait_for_responses(kSuspicionResponseCount);
+  if (is_pending) requests.spawn(send_malformed_request());
+  co_await wait_for_responses(kResponseCount);
   co_return is_pending;
 }
 
@@ -68,11 +90,11 @@ Task<bool> are_peers_responsive(Network& network, const EtcdMemberOptions& optio
   co_return responsive_count >= get_etcd_quorum(members.size());
 }
 
-Task<std::string> monitor_listener(Network& network, const EtcdMemberOptions& options,
+Task<std::string> monitor_listener(MonitorNetworks networks, const EtcdMemberOptions& options,
                                    const PortPoller& port, const PortPoller& other) {
   for (;; co_await sleep_for(kProbeInterval)) {
-    if (!co_await has_listener_failed(network, port, other)) continue;
-    if (co_await are_peers_responsive(network, options)) co_return port.address;
+    if (!co_await has_listener_failed(networks, port, other)) continue;
+    if (co_await are_peers_responsive(networks.tls, options)) co_return port.address;
     log_message(LogLevel::error,
                 "etcd accepts no connection at address={}, and is restarted once a quorum of other "
                 "members answers on its peer ports",
@@ -82,15 +104,16 @@ Task<std::string> monitor_listener(Network& network, const EtcdMemberOptions& op
 
 }  // namespace
 
-Task<std::string> wait_for_failed_listener(Network& network, const EtcdMemberOptions& options) {
+Task<std::string> wait_for_failed_listener(MonitorNetworks networks,
+                                           const EtcdMemberOptions& options) {
   PortPoller client_port{options.listen_client_address};
   PortPoller peer_port{options.listen_peer_address};
   TaskScope pollers;
-  pollers.spawn(client_port.poll_port(network));
-  pollers.spawn(peer_port.poll_port(network));
+  pollers.spawn(client_port.poll_port(networks.tls));
+  pollers.spawn(peer_port.poll_port(networks.tls));
   std::vector<Task<std::string>> monitors;
-  monitors.push_back(monitor_listener(network, options, client_port, peer_port));
-  monitors.push_back(monitor_listener(network, options, peer_port, client_port));
+  monitors.push_back(monitor_listener(networks, options, client_port, peer_port));
+  monitors.push_back(monitor_listener(networks, options, peer_port, client_port));
   co_return co_await wait_for_first(std::move(monitors));
 }
 

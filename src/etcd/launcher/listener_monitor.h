@@ -5,9 +5,16 @@
 
 namespace evac {
 
+struct MonitorNetworks {
+  Network& tls;
+  /// Reaches the same addresses without a handshake.
+  Network& tcp;
+};
+
 /// A TLS listener of etcd ends at its first error, such as EMFILE, while the open connections keep
 /// working. Completes when that has happened to this member and both other members answer, so that
 /// it can restart. Returns the listener's address. `options` are normalized.
-Task<std::string> wait_for_failed_listener(Network& network, const EtcdMemberOptions& options);
+Task<std::string> wait_for_failed_listener(MonitorNetworks networks,
+                                           const EtcdMemberOptions& options);
 
 }  // namespace evac

@@ -14,6 +14,7 @@
 #include "config/text_file.h"
 #include "etcd/client/key_space.h"
 #include "etcd/launcher/listener_monitor.h"
+#include "etcd/launcher/space_reclaimer.h"
 #include "map/map_keys.h"
 #include "net/tcp.h"
 #include "net/tls/revocation_list.h"
@@ -207,7 +208,8 @@ Result<void> start_revocation_process(const EtcdMemberOptions& options,
   EventLoop loop;
   TaskScope background;
   background.spawn(enforcer.poll_members());
-  const std::string address = loop.run(wait_for_failed_listener(tls, options));
+  background.spawn(run_space_reclaimer(tls, options));
+  const std::string address = loop.run(wait_for_failed_listener({tls, tcp}, options));
   log_message(LogLevel::error, "ending etcd, which accepts no connection at address={}", address);
   std::_Exit(EXIT_FAILURE);
 }

@@ -230,6 +230,33 @@ TEST_F(EtcdMemberTest, BootstrapsRejoinsAndRestartsWithMutualTls) {
   store.reset();
 }
 
+TEST_F(EtcdMemberTest, EndsTheNoSpaceAlarmOnceItsCauseHasEnded) {
+  const std::filesystem::path authority = directory.get_path() / "authority";
+  ASSERT_TRUE(create_certificate_authority(authority));
+  common_options.tls =
+      issue_certificate(authority, {{kEtcdRole, "name"}, {"127.0.0.1"}}, authority / "etcd")
+          .value();
+  common_options.quota_bytes = 4 * kMiB;
+  TlsNetwork tls(tcp, *TlsContext::load_files(*common_options.tls), {kEtcdRole});
+  network = &tls;
+  start_cluster();
+  wait_until([&] {
+    const Result<Revision> result = put_value("key", std::string(128 * kKiB, 'a'));
+    return !result && result.error().code == ErrorCode::no_space;
+  });
+  wait_until([&] {
+    if (const Result<Json> status = call_member(0, {"/v3/maintenance/status", "{}"})) {
+      const uint64_t revision = get_integer(get_field(*status, "header"), "revision");
+      std::ignore = call_member(
+          0,
+          {"/v3/kv/compaction", fmt::format(R"({{"revision":"{}","physical":true}})", revision)});
+    }
+    return put_value("key", "value").has_value();
+  });
+  kill_cluster();
+  store.reset();
+}
+
 TEST_F(EtcdMemberTest, PassesTheFlagsOfTheInstalledVersion) {
   const std::filesystem::path authority = directory.get_path() / "authority";
   ASSERT_TRUE(create_certificate_authority(authority));
