@@ -28,3 +28,15 @@ unless one controller has seen the two under different names.
 
 **Cost.** A tagged map field. Another host with the fenced one's certificate and source addresses is refused until a controller answers that
 has seen both. So is a host whose untranslated route has the address of a fenced host, while that route's controller is down.
+
+## Hosts with one private address
+
+**Symptom.** While only controllers ran that had never seen it, an owner with two translated addresses was refused. So was the successor of a fenced
+owner with the same private address. By their addresses, such a controller cannot tell those two cases apart.
+
+**Fix.** Source addresses carry a hash of `/etc/machine-id`. With equal ids, equal source addresses identify the host; with different ids, the translated address must match too.
+The boot id was rejected, because a fence must outlast a restart. Without an id, the former rule applies.
+
+**Test.** `ControllerThatWasDownDistinguishesHostsWithTranslatedAddresses`. Not run behind a real address translation.
+
+**Cost.** Clones with one id, certificate and private address are one owner to such a controller. A fenced host that has a new id is another one to it, if it is also seen at a new address.

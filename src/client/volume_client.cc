@@ -157,6 +157,7 @@ struct VolumeClient::State {
   /// Tells one controller that the owners are reachable, and learns of fences and deletions.
   Task<void> report_sessions(RpcClient& controller, size_t controller_index) {
     SenderHost& sender = context.hosts[controller_index];
+    sender.machine_id = network.get_machine_id();
     while (true) {
       if (sender.controller.empty()) {
         sender.source_host = co_await network.find_source_host(controller.get_address());

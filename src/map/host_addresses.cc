@@ -7,6 +7,11 @@ namespace {
 
 constexpr size_t kMaximumStoredAddressCount = 32;
 
+uint64_t find_machine_id(std::span<const HostAddress> addresses) {
+  const auto found = std::ranges::find_if(addresses, &HostAddress::machine_id);
+  return found != addresses.end() ? found->machine_id : 0;
+}
+
 }  // namespace
 
 bool is_same_host(const VolumeRecord& volume, const std::string& owner,
@@ -16,6 +21,11 @@ bool is_same_host(const VolumeRecord& volume, const std::string& owner,
   if (entry == volume.owner_addresses.end()) {
     return is_fenced && std::ranges::count(addresses, owner, &HostAddress::name) > 0;
   }
+  // Several hosts can have one private source address. In doubt, a fence covers them all.
+  const uint64_t machine_id = find_machine_id(addresses);
+  const uint64_t stored_id = find_machine_id(entry->addresses);
+  const bool is_source_decisive =
+      machine_id != 0 && stored_id != 0 ? machine_id == stored_id : is_fenced;
   bool has_source = false;
   bool has_other_address = false;
   for (const HostAddress& address : addresses) {
@@ -25,8 +35,7 @@ bool is_same_host(const VolumeRecord& volume, const std::string& owner,
       return stored->name == address.name;
     }
     has_source |= !address.is_observed();
-    // Several hosts can have one private source address. In doubt, a fence covers them all.
-    if (address.is_observed() && is_fenced) continue;
+    if (address.is_observed() && is_source_decisive) continue;
     has_other_address |=
         std::ranges::count(entry->addresses, address.name, &HostAddress::name) == 0;
   }

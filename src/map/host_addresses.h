@@ -22,6 +22,8 @@ struct HostAddress {
   std::string controller;
   /// Has the form of VolumeRecord::owner.
   std::string name;
+  /// Of a source address, which several hosts can share; 0 if it is unknown.
+  uint64_t machine_id = 0;
 };
 
 struct OwnerAddresses {

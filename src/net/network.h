@@ -68,6 +68,8 @@ class Network {
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
   /// The numeric address from which `connect` would reach `address`; empty if it is unknown.
   virtual Task<std::string> find_source_host(std::string /*address*/) { co_return ""; }
+  /// Is the same for all processes of the host, also after its restart; 0 if it is unknown.
+  virtual uint64_t get_machine_id() const { return 0; }
   /// Where a client records the revocations that it learns. Null if it need not learn any.
   virtual CertificateRegistry* get_client_registry() const { return nullptr; }
 };

@@ -3,7 +3,9 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <fstream>
 
+#include "base/checksum.h"
 #include "base/file_descriptor.h"
 #include "net/resolver.h"
 
@@ -25,6 +27,14 @@ Task<std::string> look_up_source_host(std::string address) {
     }
   }
   co_return "";
+}
+
+uint64_t read_machine_id() {
+  std::string id;
+  std::ifstream("/etc/machine-id") >> id;
+  if (id.empty() || id == "uninitialized") return 0;
+  id += "evacstore";
+  return compute_hash(std::as_bytes(std::span(id)));
 }
 
 }  // namespace evac

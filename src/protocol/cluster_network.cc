@@ -19,6 +19,8 @@ Task<std::string> ClusterNetwork::find_source_host(std::string address) {
   return look_up_source_host(std::move(address));
 }
 
+uint64_t ClusterNetwork::get_machine_id() const { return read_machine_id(); }
+
 CertificateRegistry* ClusterNetwork::get_client_registry() const {
   // A gateway has a RevocationFollower.
   return tls_ && tls_->get_identity().role != kGatewayRole ? tls_->get_registry().get() : nullptr;

@@ -25,6 +25,7 @@ class ClusterNetwork final : public Network {
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
   Task<std::string> find_source_host(std::string address) override;
+  uint64_t get_machine_id() const override;
   CertificateRegistry* get_client_registry() const override;
 
  private:

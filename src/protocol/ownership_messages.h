@@ -21,11 +21,15 @@ struct ClientIdentity {
 
 /// A sender's address on its route to one controller.
 struct SenderHost {
+  static constexpr size_t kPositionalFieldCount = 3;
+
   /// The controller's name, and the address that it sees. Empty until it has answered.
   std::string controller;
   std::string host;
   /// The address before any translation. Empty if it is unknown.
   std::string source_host;
+  /// See Network::get_machine_id.
+  uint64_t machine_id = 0;
 };
 
 /// They differ on a host with several interfaces.

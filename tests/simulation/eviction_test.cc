@@ -3,7 +3,6 @@
 #include "protocol/access.h"
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::eviction_test {
 namespace {
@@ -22,12 +21,14 @@ class TwoAddressNetwork final : public Network {
   Task<std::string> find_source_host(std::string address) override {
     co_return address == second_route_ ? second_source_host : first_source_host;
   }
+  uint64_t get_machine_id() const override { return machine_id; }
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
     return first_.listen(address);
   }
 
   std::string first_source_host;
   std::string second_source_host;
+  uint64_t machine_id = 0;
 
  private:
   Network& first_;
@@ -104,6 +105,7 @@ class HostAddressTest : public ScriptedGatewaysTest {
     std::string others;
     std::string first_source = first;
     std::string others_source = others;
+    uint64_t machine_id = 0;
   };
 
   /// Writes from a new process of `host`, while only the controllers at `indexes` run.
@@ -121,6 +123,7 @@ class HostAddressTest : public ScriptedGatewaysTest {
                               cluster.get_controller_addresses()[0]);
     network.first_source_host = host.others_source;
     network.second_source_host = host.first_source;
+    network.machine_id = host.machine_id;
     VolumeClient program(network, {.controllers = cluster.get_controller_addresses()});
     const Connection volume = EVAC_CO_TRY(co_await program.open_volume("volume"));
     co_return co_await volume->write(0, make_block(1));
@@ -191,15 +194,14 @@ TEST_F(HostAddressTest, ControllerThatHasSeenBothHostsDistinguishesEqualSourceAd
 
 TEST_F(HostAddressTest, ControllerThatWasDownDistinguishesHostsWithTranslatedAddresses) {
   run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
-    const Host owner{"first", "second", "private", "private"};
+    const Host owner{"first", "second", "private", "private", 1};
+    const Host successor{"b", "b", "private", "private", 2};
     EVAC_CO_TRY(co_await write_from_host(owner, {0}));
-    const Result<void> owner_result = co_await write_from_host(owner, {1});
-    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(owner_result));
+    co_await expect_refusal(successor, {1}, "first");
+    EVAC_CO_TRY(co_await write_from_host(owner, {1}));
     co_await fence_volume(client);
-    const Host successor{"b", "b", "private", "private"};
-    const Result<void> successor_result = co_await write_from_host(successor, {1});
-    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(successor_result));
-    co_return {};
+    co_await expect_refusal(owner, {2}, "first is fenced");
+    co_return co_await write_from_host(successor, {2});
   });
 }
 

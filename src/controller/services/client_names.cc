@@ -52,9 +52,10 @@ std::vector<HostAddress> ClientNames::list_addresses(const RpcPeer& peer,
                                                      const ClientIdentity& client,
                                                      const SenderHosts& hosts) const {
   std::vector<HostAddress> addresses;
-  const auto add_address = [&](const std::string& controller, const std::string& host) {
+  const auto add_address = [&](const std::string& controller, const std::string& host,
+                               uint64_t machine_id = 0) {
     if (host.empty() || std::max(controller.size(), host.size()) > kMaximumHostLength) return;
-    HostAddress address{controller, format_client_name(peer, host, client)};
+    HostAddress address{controller, format_client_name(peer, host, client), machine_id};
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(std::move(address));
   };
   addresses.push_back(
@@ -63,7 +64,8 @@ std::vector<HostAddress> ClientNames::list_addresses(const RpcPeer& peer,
     if (!sender.controller.empty() && sender.controller != controller_name_) {
       add_address(sender.controller, sender.host);
     }
-    if (!is_loopback_host(normalize_host(sender.source_host))) add_address("", sender.source_host);
+    if (!is_loopback_host(normalize_host(sender.source_host)))
+      add_address("", sender.source_host, sender.machine_id);
   }
   return addresses;
 }
