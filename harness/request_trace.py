@@ -11,11 +11,14 @@ Mask = NDArray[np.bool_]
 class RequestTrace:
     """Precondition: the volumes are named PREFIX-INDEX."""
 
-    def __init__(self, path: Path) -> None:
-        rows = np.loadtxt(path, delimiter=",", skiprows=1, encoding="ascii", converters={
-            1: lambda name: int(name.rpartition("-")[2]),
-            2: lambda operation: operation == "read",
-        })
+    def __init__(self, *paths: Path) -> None:
+        rows = np.concatenate([
+            np.loadtxt(path, delimiter=",", skiprows=1, encoding="ascii", converters={
+                1: lambda name: int(name.rpartition("-")[2]),
+                2: lambda operation: operation == "read",
+            })
+            for path in paths
+        ])
         self.times = rows[:, 0]
         self.volume_indices = rows[:, 1].astype(int)
         self.is_read = rows[:, 2] == 1

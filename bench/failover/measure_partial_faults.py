@@ -7,7 +7,6 @@ fault; see docs/failure-detection.md.
 
 import argparse
 import contextlib
-import ctypes
 import json
 import os
 import signal
@@ -21,10 +20,10 @@ from pathlib import Path
 
 from harness.bench_cluster import BenchCluster
 from harness.cluster import MIB, JsonObject
+from harness.isolated_cluster import enter_network_namespace
 from harness.polling import wait_until
 from harness.request_trace import RequestTrace
 
-CLONE_NEWNET = 0x40000000
 SERVER_COUNT = 9
 DISKS_PER_SERVER = 5
 RACK_COUNT = 3
@@ -127,9 +126,8 @@ FAULTS: dict[str, Fault] = {
 @contextlib.contextmanager
 def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[BenchCluster]:
     """Each cluster has a new network namespace, and thus no fault of an earlier one."""
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-        raise OSError(ctypes.get_errno(), "cannot create a network namespace; run as root")
-    run_program("ip link set lo mtu 9000 up")
+    enter_network_namespace()
+    run_program("ip link set lo mtu 9000")
     run_program("tc qdisc add dev lo root handle 1: htb")
     # A drop at the output hook would report an error to the sender.
     run_program("nft add table ip faults ; "
