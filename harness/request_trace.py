@@ -8,13 +8,17 @@ from numpy.typing import NDArray
 Mask = NDArray[np.bool_]
 
 
+def parse_volume_index(name: str) -> int:
+    return int(name.rpartition("-")[2])
+
+
 class RequestTrace:
     """Precondition: the volumes are named PREFIX-INDEX."""
 
     def __init__(self, *paths: Path) -> None:
         rows = np.concatenate([
             np.loadtxt(path, delimiter=",", skiprows=1, encoding="ascii", converters={
-                1: lambda name: int(name.rpartition("-")[2]),
+                1: parse_volume_index,
                 2: lambda operation: operation == "read",
             })
             for path in paths

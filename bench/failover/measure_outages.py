@@ -212,11 +212,11 @@ def main() -> int:
     cluster = IsolatedCluster(arguments.binary.resolve(), directory / "run", shape.thread_count)
     enter_network_namespace()
     image_directory = prepare_image(cluster, shape, directory / "images")
-    results = []
+    results: list[str] = []
     for name in arguments.events * arguments.runs:
         restore_image(cluster, image_directory, "nearline")
         event = EVENTS[name]
-        row = {"load": event.load_factor}
+        row: JsonObject = {"load": event.load_factor}
         row |= measure_event(cluster, shape, event, arguments.outage_seconds)
         if not results:
             print(f"{'event':18}", *(f"{key:>10}" for key in row))
