@@ -16,6 +16,7 @@ inline constexpr size_t kKiB = 1024;
 inline constexpr size_t kMiB = 1024 * kKiB;
 inline constexpr size_t kGiB = 1024 * kMiB;
 inline constexpr size_t kBlockSize = 64 * kKiB;
+inline constexpr uint32_t kMaximumExtentBlocks = 16 * kGiB / kBlockSize;
 
 constexpr uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
   return dividend / divisor + (dividend % divisor != 0 ? 1 : 0);

@@ -1,5 +1,6 @@
 #include "map/map_state.h"
 
+#include <bit>
 #include <ranges>
 
 namespace evac {
@@ -35,8 +36,15 @@ Result<void> assign_element(const KeyValue& change, std::map<std::string, Record
 
 Result<void> MapState::apply(const KeyValue& change, Revision revision) {
   if (change.key.starts_with(kPagePrefix)) return apply_page(change, revision);
-  EVAC_TRY(change.key.starts_with(kVolumePrefix) ? apply_volume(change, revision)
-                                                 : apply_record(change));
+  if (change.key.starts_with(kVolumePrefix)) {
+    const VolumeId id = EVAC_TRY(parse_volume_key(change.key));
+    const uint64_t unit_count = get_unit_count(id);
+    EVAC_TRY(apply_volume(id, change, revision));
+    // A load visits the pages before the records of their volumes.
+    if (get_unit_count(id) != unit_count) change_unit_counts(id, get_unit_count(id) - unit_count);
+  } else {
+    EVAC_TRY(apply_record(change));
+  }
   if (!change.value) {
     key_revisions_.erase(change.key);
     stored_values_.erase(change.key);
@@ -97,8 +105,7 @@ void MapState::store_disk(DiskRecord record) {
   changes_.disk_records.insert(stored.id);
 }
 
-Result<void> MapState::apply_volume(const KeyValue& change, Revision revision) {
-  const VolumeId id = EVAC_TRY(parse_volume_key(change.key));
+Result<void> MapState::apply_volume(VolumeId id, const KeyValue& change, Revision revision) {
   changes_.volumes.insert(id);
   Generation previous_generation = Generation::none;
   if (const VolumeRecord* previous = find_volume(id)) {
@@ -117,6 +124,26 @@ Result<void> MapState::apply_volume(const KeyValue& change, Revision revision) {
   return {};
 }
 
+uint64_t MapState::get_unit_count(VolumeId volume) const {
+  const VolumeRecord* record = find_volume(volume);
+  return record != nullptr ? std::rotl(uint64_t{1}, record->extent_size_shift) : 1;
+}
+
+void MapState::change_unit_counts(VolumeId volume, uint64_t difference) {
+  // A rebuild writes, and a purge deletes, the pages of a volume in any order.
+  uint32_t remaining_count = get_extent_count(volume);
+  unit_count_ += difference * remaining_count;
+  for (ExtentId start{volume, 0}; remaining_count > 0; start.index += kEntriesPerPage) {
+    const Page* page = pages_.find_slot(start);
+    if (page == nullptr) continue;
+    for (uint32_t index = 0; index < page->entries->get_entry_count(); ++index, --remaining_count) {
+      for (const DiskId disk : page->entries->find_entry(index)->get_members()) {
+        disk_indexes_[disk].unit_count += difference;
+      }
+    }
+  }
+}
+
 Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
   const ExtentId start = EVAC_TRY(parse_page_key(change.key));
   ExtentPage entries;
@@ -132,15 +159,17 @@ Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
   const Page page{change.value ? std::make_shared<const PackedPage>(entries) : nullptr, revision,
                   previous.first_number};
   const uint32_t previous_count = previous ? previous.entries->get_entry_count() : 0;
+  const uint64_t unit_count = get_unit_count(start.volume);
   for (uint32_t index = 0; index < std::max<size_t>(entries.size(), previous_count); ++index) {
     if (previous && page && page.entries->has_equal_entry(*previous.entries, index)) continue;
     const FoundEntry before = previous ? previous.entries->find_entry(index) : FoundEntry();
     const ExtentEntry* after = index < entries.size() ? &entries[index] : nullptr;
     if (!before || after == nullptr || before->epoch != after->epoch) {
-      index_entry(page.first_number + index, before.get(), after, revision);
+      index_entry(page.first_number + index, unit_count, before.get(), after, revision);
     }
   }
   extent_count_ += entries.size() - previous_count;
+  unit_count_ += unit_count * (entries.size() - previous_count);
   uint32_t& volume_extent_count = volume_extent_counts_[start.volume];
   volume_extent_count += static_cast<uint32_t>(entries.size() - previous_count);
   if (volume_extent_count == 0) volume_extent_counts_.erase(start.volume);
@@ -150,18 +179,24 @@ Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
   return {};
 }
 
-void MapState::index_entry(uint32_t number, const ExtentEntry* before, const ExtentEntry* after,
-                           Revision revision) {
+void MapState::index_entry(uint32_t number, uint64_t unit_count, const ExtentEntry* before,
+                           const ExtentEntry* after, Revision revision) {
   const ExtentId extent = extent_numbers_.get_extent(number);
   const DiskList members = after != nullptr ? after->get_members() : DiskList();
   const DiskList former_members = before != nullptr ? before->get_members() : DiskList();
   for (const DiskId disk : former_members) {
     if (contains_disk(members, disk)) continue;
-    disk_indexes_[disk].extents.erase(number);
+    DiskIndex& index = disk_indexes_[disk];
+    index.extents.erase(number);
+    index.unit_count -= unit_count;
     log_change(disk, extent, revision);
   }
   for (const DiskId disk : members) {
-    if (!contains_disk(former_members, disk)) disk_indexes_[disk].extents.insert(number);
+    if (!contains_disk(former_members, disk)) {
+      DiskIndex& index = disk_indexes_[disk];
+      index.extents.insert(number);
+      index.unit_count += unit_count;
+    }
     log_change(disk, extent, revision);
   }
   if (after != nullptr && after->is_moving()) {
@@ -269,6 +304,15 @@ FoundEntry MapState::find_entry(ExtentId extent) const {
 uint32_t MapState::get_extent_count(VolumeId volume) const {
   const uint32_t* count = find_value(volume_extent_counts_, volume);
   return count != nullptr ? *count : 0;
+}
+
+uint64_t MapState::get_extent_size(VolumeId volume) const {
+  return get_unit_count(volume) * cluster_->get_extent_size();
+}
+
+uint64_t MapState::get_assigned_bytes(DiskId disk) const {
+  const DiskIndex* index = find_value(disk_indexes_, disk);
+  return index != nullptr ? index->unit_count * cluster_->get_extent_size() : 0;
 }
 
 DiskExtents MapState::get_disk_extents(DiskId disk) const {

@@ -127,6 +127,11 @@ class MapState {
   uint64_t get_extent_count() const { return extent_count_; }
   /// The entries of a volume have consecutive indices from 0.
   uint32_t get_extent_count(VolumeId volume) const;
+  /// Returns the cluster's extent size if `volume` has no record.
+  uint64_t get_extent_size(VolumeId volume) const;
+  /// Returns the size that all extents, or those of `disk`, have when they are full.
+  uint64_t get_assigned_bytes() const { return unit_count_ * cluster_->get_extent_size(); }
+  uint64_t get_assigned_bytes(DiskId disk) const;
   const ExtentSet& get_moving_extents() const { return moving_extents_; }
   const ExtentSet& get_unconfirmed_extents() const { return unconfirmed_extents_; }
   const ExtentSet& get_extents_with_former_holders() const { return extents_with_former_holders_; }
@@ -147,6 +152,8 @@ class MapState {
 
   struct DiskIndex {
     ExtentNumbers::Set extents;
+    /// The sum of get_unit_count over `extents`.
+    uint64_t unit_count = 0;
     /// Oldest first; complete for the revisions after `log_start`.
     std::deque<std::pair<Revision, ExtentId>> log;
     Revision log_start = Revision::none;
@@ -154,11 +161,15 @@ class MapState {
   };
 
   Result<void> apply_page(const KeyValue& change, Revision revision);
-  Result<void> apply_volume(const KeyValue& change, Revision revision);
+  Result<void> apply_volume(VolumeId id, const KeyValue& change, Revision revision);
   void store_disk(DiskRecord record);
   Result<void> apply_record(const KeyValue& change);
-  void index_entry(uint32_t number, const ExtentEntry* before, const ExtentEntry* after,
-                   Revision revision);
+  /// Returns the extent size of `volume` as a multiple of the cluster's.
+  uint64_t get_unit_count(VolumeId volume) const;
+  /// Adds `difference`, modulo 2^64, to the unit count of each extent of `volume`.
+  void change_unit_counts(VolumeId volume, uint64_t difference);
+  void index_entry(uint32_t number, uint64_t unit_count, const ExtentEntry* before,
+                   const ExtentEntry* after, Revision revision);
   void log_change(DiskId disk, ExtentId extent, Revision revision);
 
   Revision revision_ = Revision::none;
@@ -192,6 +203,7 @@ class MapState {
   ExtentNumbers extent_numbers_;
   boost::unordered_flat_map<VolumeId, uint32_t> volume_extent_counts_;
   uint64_t extent_count_ = 0;
+  uint64_t unit_count_ = 0;
   ExtentSet moving_extents_;
   ExtentSet unconfirmed_extents_;
   ExtentSet extents_with_former_holders_;

@@ -24,7 +24,11 @@ inline constexpr uint64_t kMapFeatures = 0b11;
 struct ClusterRecord {
   static constexpr size_t kPositionalFieldCount = 4;
 
+  /// The smallest extent size, which is that of all but large volumes.
   uint64_t get_extent_size() const { return uint64_t{extent_blocks} * kBlockSize; }
+  uint32_t get_extent_blocks(const VolumeRecord& volume) const {
+    return extent_blocks << volume.extent_size_shift;
+  }
   /// While this is true, nothing writes to the map or the disks; see docs/upgrading.md.
   bool is_upgrade_pending() const { return format_version < kMapFormatVersion; }
   /// Returns `id`, followed by `interim_ids`.

@@ -1,20 +1,26 @@
 #include "map/volume_layout.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace evac {
 
 VolumeLayout::VolumeLayout(const ClusterRecord& cluster, const VolumeRecord& volume)
-    : extent_blocks_(cluster.extent_blocks),
+    : extent_blocks_(cluster.get_extent_blocks(volume)),
       stripe_width_(std::max(volume.stripe_width, 1U)),
       unit_blocks_(is_striped() ? volume.stripe_unit_blocks : extent_blocks_) {
   EVAC_CHECK(is_valid(cluster, volume));
 }
 
 bool VolumeLayout::is_valid(const ClusterRecord& cluster, const VolumeRecord& volume) {
-  if (cluster.extent_blocks == 0) return false;
+  if (cluster.extent_blocks == 0 ||
+      std::bit_width(cluster.extent_blocks) + volume.extent_size_shift >
+          std::bit_width(kMaximumExtentBlocks)) {
+    return false;
+  }
   return volume.stripe_width <= 1 ||
-         (volume.stripe_unit_blocks > 0 && cluster.extent_blocks % volume.stripe_unit_blocks == 0);
+         (volume.stripe_unit_blocks > 0 &&
+          cluster.get_extent_blocks(volume) % volume.stripe_unit_blocks == 0);
 }
 
 BlockLocation VolumeLayout::locate_block(uint64_t block_number) const {

@@ -40,7 +40,8 @@ class VolumeLayout {
   /// Requires `is_valid(cluster, volume)`.
   VolumeLayout(const ClusterRecord& cluster, const VolumeRecord& volume);
 
-  /// False if the volume is striped and its unit does not divide the cluster's extents.
+  /// False if the volume's extents exceed kMaximumExtentBlocks, or its stripe unit does not divide
+  /// them.
   static bool is_valid(const ClusterRecord& cluster, const VolumeRecord& volume);
 
   bool operator==(const VolumeLayout&) const = default;

@@ -65,6 +65,8 @@ struct VolumeRecord {
   /// with a width below 2 is not striped. Only VolumeLayout interprets them.
   uint32_t stripe_width = 0;
   uint32_t stripe_unit_blocks = 0;
+  /// The volume's extents are 2^`extent_size_shift` times as large as ClusterRecord::extent_blocks.
+  uint8_t extent_size_shift = 0;
   /// The bytes from offset 0 for which every disk of the volume holds space: 0 in a thin volume,
   /// and otherwise at least `size_bytes`.
   uint64_t reserved_bytes = 0;
@@ -103,7 +105,7 @@ struct VolumeRecord {
         volume.fences.is_unconfirmed, old.host_caches, old.withdrawn_claims,
         volume.rebuilds.earlier_origins, old.host_cache_history, volume.rebuilds.preceding_claim,
         volume.fences.addition_revision, volume.fences.removal_revision, volume.sessions,
-        volume.layers, volume.unknown_fields);
+        volume.layers, volume.extent_size_shift, volume.unknown_fields);
   }
 };
 

@@ -30,6 +30,8 @@ struct CreateVolumeRequest {
   std::optional<uint32_t> stripe_width;
   std::optional<uint32_t> stripe_unit_blocks;
   bool is_reserved = false;
+  /// Absent for the size that suits the volume and the disks.
+  std::optional<uint32_t> extent_blocks;
 };
 
 struct GrowVolumeRequest {

@@ -35,7 +35,12 @@ bool ShardView::is_settled(VolumeId volume) const {
 
 uint64_t ShardView::get_volume_size(VolumeId volume) const {
   const auto found = volume_sizes_.find(volume);
-  return found != volume_sizes_.end() ? found->second : 0;
+  return found != volume_sizes_.end() ? found->second.volume_bytes : 0;
+}
+
+uint32_t ShardView::get_extent_blocks(VolumeId volume) const {
+  const auto found = volume_sizes_.find(volume);
+  return found != volume_sizes_.end() ? found->second.extent_blocks : kMaximumExtentBlocks;
 }
 
 Revision ShardView::get_layers_revision(VolumeId volume) const {
@@ -60,11 +65,13 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
       ownerships_[volume->id] = {volume->is_shared, volume->generation, volume->owner,
                                  volume->fences.owners,
                                  is_activated ? sessions.activation->client : ""};
-      volume_sizes_[volume->id] = volume->size_bytes;
       if (volume->layers != get_layers(volume->id)) {
         layers_->set_layers(volume->id, volume->layers);
         layers_revisions_[volume->id] = copy.revision;
       }
+      volume_sizes_[volume->id] = {volume->size_bytes, volume->is_layout_unknown
+                                                           ? kMaximumExtentBlocks
+                                                           : cluster_.get_extent_blocks(*volume)};
       // The versions of a shared volume contain no generation.
       generations_[volume->id].settled =
           volume->is_shared ? volume->generation : volume->settled_generation;

@@ -44,6 +44,8 @@ class ShardView {
   Revision get_layers_revision(VolumeId volume) const;
   /// Follows the view.
   std::shared_ptr<const LayerTable> get_layer_table() const { return layers_; }
+  /// Returns kMaximumExtentBlocks if the volume's layout is unknown, so that no copy omits a block.
+  uint32_t get_extent_blocks(VolumeId volume) const;
 
   void join_cluster(ClusterRecord cluster) { cluster_ = std::move(cluster); }
   /// Applies all of `update` except its revision, which `advance_revision` applies once the disks
@@ -71,6 +73,11 @@ class ShardView {
     Generation settled = Generation::none;
   };
 
+  struct Sizes {
+    uint64_t volume_bytes = 0;
+    uint32_t extent_blocks = 0;
+  };
+
   Generations find_generations(VolumeId volume) const;
 
   ClusterRecord cluster_;
@@ -83,9 +90,9 @@ class ShardView {
   boost::unordered_flat_map<VolumeId, Generations> generations_;
   boost::unordered_flat_map<VolumeId, VolumeOwnership> ownerships_;
   boost::unordered_flat_map<VolumeId, std::string> volume_names_;
-  boost::unordered_flat_map<VolumeId, uint64_t> volume_sizes_;
   std::shared_ptr<LayerTable> layers_ = std::make_shared<LayerTable>();
   boost::unordered_flat_map<VolumeId, Revision> layers_revisions_;
+  boost::unordered_flat_map<VolumeId, Sizes> volume_sizes_;
 };
 
 }  // namespace evac

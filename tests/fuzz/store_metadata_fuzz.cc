@@ -61,8 +61,8 @@ void write_fuzzed_pages(FuzzedDataProvider& input, const Layout& layout, MemoryD
 void use_store(StoreFixture& fixture) {
   const std::vector<ExtentId> extents = fixture.store->list_extents();
   for (const ExtentId extent : extents) {
-    for (const BlockInfo& info : fixture.store->get_table(extent, 0, kExtentBlocks)) {
-      EVAC_CHECK(info.index < kExtentBlocks);
+    for (const BlockInfo& info : fixture.store->get_table(extent, 0, UINT32_MAX)) {
+      EVAC_CHECK(info.index < kMaximumExtentBlocks);
       const Result<Block> block = fixture.read(extent, info.index);
       EVAC_CHECK(block ? block->version == info.version : block.error().code == ErrorCode::corrupt);
     }

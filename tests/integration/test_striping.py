@@ -112,3 +112,26 @@ def test_loss_lists_the_stripe_units_of_a_trashed_volume_whose_name_is_reused(cl
     for offset in offsets:
         contents[offset:offset + UNIT] = bytes(UNIT)
     assert_contents(cluster.connect("restored"), contents)
+
+
+def test_larger_extents_keep_all_blocks_through_a_drain_and_a_rebuild_of_the_map(cluster):
+    cluster.run_json("volume", "create", "large", size="8MiB", stripe_width=2, extent_size="4MiB")
+    contents = os.urandom(8 * MIB)
+    handle = cluster.connect("large")
+    write_contents(handle, contents)
+    handle.shutdown()
+    extents = cluster.run_json("volume", "extents", "large")
+    assert len(extents) == 2
+    cluster.run("disk", "drain", "--wait", extents[0]["disks"][0])
+    report = cluster.run_json("fsck")
+    assert (report["blocks_checked"], report["min_copies"], report["errors"]) == (128, 3, [])
+
+    replace_map(cluster)
+    wait_for_check(cluster, "map_lost")
+    assert cluster.run_json("map", "reconcile")["notes"] == []
+    assert cluster.run_json("volume", "show", "large")["extent_size_bytes"] == 4 * MIB
+    assert_contents(cluster.connect("large"), contents)
+    for size, status in [("512KiB", 1), ("3MiB", 2), ("32GiB", 2)]:
+        refusal = cluster.run("volume", "create", "bad", "--size", "8MiB", "--extent-size", size,
+                              expected_status=status)
+        assert "power of two" in refusal.stderr

@@ -23,15 +23,15 @@ using BytesByDomain = std::map<uint32_t, uint64_t>;
 std::optional<uint64_t> estimate_stored_bytes(const Fleet& fleet, const MapState& state) {
   if (state.get_extent_count() == 0) return 0;
   double byte_count = 0;
-  size_t copy_count = 0;
+  uint64_t assigned_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
     if (!fleet.is_available(disk) || disk.report.usage.capacity_bytes == 0) continue;
     byte_count += static_cast<double>(disk.report.usage.get_committed_bytes());
-    copy_count += state.get_disk_extents(disk.record.id).size();
+    assigned_bytes += state.get_assigned_bytes(disk.record.id);
   }
-  if (copy_count == 0) return std::nullopt;
-  return std::llround(byte_count / static_cast<double>(copy_count) *
-                      static_cast<double>(state.get_extent_count()));
+  if (assigned_bytes == 0) return std::nullopt;
+  return std::llround(byte_count / static_cast<double>(assigned_bytes) *
+                      static_cast<double>(state.get_assigned_bytes()));
 }
 
 /// Returns the most data whose three copies fit into `domains`, with up to `copy_limit` in each.

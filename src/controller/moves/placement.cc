@@ -163,6 +163,11 @@ Violations Placement::count_violations(std::span<const DiskId> disks) const {
   return violations;
 }
 
+uint64_t Placement::get_extent_size(const Search& search) const {
+  const uint8_t shift = search.new_extent != nullptr ? search.new_extent->extent_size_shift : 0;
+  return state_.get_cluster()->get_extent_size() << shift;
+}
+
 /// Returns the violations of `chosen` together with `target`; nothing if that set is not allowed.
 std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, DiskId target,
                                                      const Search& search) const {
@@ -190,9 +195,8 @@ std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, Dis
     if (is_drained && search.space_class == SpaceClass::planned_move) return std::nullopt;
     violations[Constraint::drained_target] = is_drained ? 1 : 0;
     violations[Constraint::elevated_risk_target] = domains_.has_avoidable_risk(target) ? 1 : 0;
-    const uint64_t expected_bytes = search.new_extent != nullptr
-                                        ? planned_bytes + state_.get_cluster()->get_extent_size()
-                                        : search.size_bytes;
+    const uint64_t expected_bytes =
+        search.new_extent != nullptr ? planned_bytes + get_extent_size(search) : search.size_bytes;
     const auto count_shortage = [&](SpaceClass space_class) {
       violations[Constraint::reserved_space] +=
           get_free_bytes(fleet_, target, space_class) < expected_bytes ? 1 : 0;
@@ -222,8 +226,8 @@ DiskId Placement::select_cheapest(std::span<const DiskId> candidates, const Sear
   boost::container::small_vector<double, kSampleSize> fill_levels;
   for (const DiskId disk : candidates) {
     // Thin extents count with the size that they can reach as well as with the size that they have.
-    const uint64_t extent_count = state_.get_disk_extents(disk).size() + get_placed_count(disk);
-    const uint64_t assigned_bytes = extent_count * state_.get_cluster()->get_extent_size();
+    const uint64_t assigned_bytes =
+        state_.get_assigned_bytes(disk) + get_placed_count(disk) * get_extent_size(search);
     fill_levels.push_back(static_cast<double>(assigned_bytes) / get_capacity(disk) +
                           get_fill_level(fleet_, disk));
   }

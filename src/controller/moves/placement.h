@@ -51,6 +51,8 @@ struct NewExtentRequest {
   /// earlier extents need, but their disks do not hold yet.
   uint64_t reserved_bytes = 0;
   const BytesByDisk* planned_bytes = nullptr;
+  /// As in VolumeRecord.
+  uint8_t extent_size_shift = 0;
 };
 
 /// Returns a retry hint while the controller does not know which disks are available.
@@ -132,6 +134,8 @@ class Placement {
   bool needs_two_racks(bool is_for_space) const;
   /// False if `disk` would share a server with `chosen`, or complete a set that `search` rules out.
   bool can_join(const DiskList& chosen, DiskId disk, const Search& search) const;
+  /// Returns the size of the new extent of `search`, if it has one.
+  uint64_t get_extent_size(const Search& search) const;
   std::optional<Violations> evaluate_target(const DiskList& chosen, DiskId target,
                                             const Search& search) const;
   DiskId select_cheapest(std::span<const DiskId> candidates, const Search& search) const;

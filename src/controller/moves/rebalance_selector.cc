@@ -97,7 +97,7 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_limit_moves(
     const FoundEntry entry = find_settled_entry(extent, Purpose::leveling);
     if (entry == nullptr || placement.count_violations(entry->current) == Violations()) continue;
     ++attempt_count;
-    if (placement.separate_batches(*entry, state_.get_cluster()->get_extent_size()) !=
+    if (placement.separate_batches(*entry, state_.get_extent_size(extent.volume)) !=
         entry->current) {
       proposals.push_back({extent});
     }
@@ -110,7 +110,12 @@ double RebalanceSelector::get_gap(double fill_gap, double extent_count, const Le
                                   const Level& second) const {
   const uint64_t capacity_bytes = std::min(fleet_.get_disk(first.disk).record.capacity_bytes,
                                            fleet_.get_disk(second.disk).record.capacity_bytes);
-  const auto extent_size = static_cast<double>(state_.get_cluster()->get_extent_size());
+  const auto get_mean_size = [&](DiskId disk) {
+    return state_.get_assigned_bytes(disk) / std::max(state_.get_disk_extents(disk).size(), 1UZ);
+  };
+  const auto extent_size =
+      static_cast<double>(std::max({state_.get_cluster()->get_extent_size(),
+                                    get_mean_size(first.disk), get_mean_size(second.disk)}));
   return std::max(fill_gap, extent_count * extent_size / static_cast<double>(capacity_bytes));
 }
 
@@ -203,7 +208,7 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
           is_space_needed &&
           2 * (attempt_limit - attempt_count) < moves_per_disk * kAttemptsPerMove &&
           get_free_bytes(fleet_, source.disk, SpaceClass::planned_move) <
-              state_.get_cluster()->get_extent_size();
+              state_.get_extent_size(extent.volume);
       const Constraint last_constraint =
           do_batches_yield ? Constraint::wholly_suspect : Constraint::elevated_risk_target;
       if (entry != nullptr &&

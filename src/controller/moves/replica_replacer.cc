@@ -114,7 +114,7 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
       EVAC_CO_TRY(co_await controller_.replicas.query_extent_size(request.extent, observed));
   const PlacementRequest placement{
       .size_bytes = std::min(stored_bytes + kGrowthBytes,
-                             controller_.get_map().get_cluster()->get_extent_size()),
+                             controller_.get_map().get_extent_size(request.extent.volume)),
       .space_class = SpaceClass::client,
       .excluded_disk = request.disk};
   const bool is_repair =

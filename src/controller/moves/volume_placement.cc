@@ -16,7 +16,7 @@ constexpr uint32_t kPlanRetriesPerGroup = 4;
 
 uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume) {
   // Units of a whole extent are the unstriped layout.
-  if (volume.stripe_unit_blocks == state.get_cluster()->extent_blocks) return 1;
+  if (volume.stripe_unit_blocks == state.get_cluster()->get_extent_blocks(volume)) return 1;
   const uint64_t unit_count =
       divide_rounding_up(volume.size_bytes, volume.stripe_unit_blocks * kBlockSize);
   // More extents than disks would add only seeks.
@@ -30,18 +30,18 @@ uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume)
 
 Result<void> choose_stripes(const MapState& state, std::optional<uint32_t> width,
                             std::optional<uint32_t> unit_blocks, VolumeRecord& volume) {
-  const ClusterRecord& cluster = *state.get_cluster();
+  const uint32_t extent_blocks = state.get_cluster()->get_extent_blocks(volume);
   if (width && (*width == 0 || *width > kMaximumStripeWidth)) {
     return make_error(ErrorCode::invalid_argument, "stripe_width={} is not between 1 and {}",
                       *width, kMaximumStripeWidth);
   }
-  if (unit_blocks && (!std::has_single_bit(*unit_blocks) || *unit_blocks > cluster.extent_blocks)) {
+  if (unit_blocks && (!std::has_single_bit(*unit_blocks) || *unit_blocks > extent_blocks)) {
     return make_error(ErrorCode::invalid_argument,
                       "stripe_unit={} is not a power of two between {} and extent_size={}",
-                      *unit_blocks * kBlockSize, kBlockSize, cluster.get_extent_size());
+                      *unit_blocks * kBlockSize, kBlockSize, extent_blocks * kBlockSize);
   }
   volume.stripe_unit_blocks =
-      unit_blocks.value_or(std::min(kDefaultStripeUnitBlocks, cluster.extent_blocks));
+      unit_blocks.value_or(std::min(kDefaultStripeUnitBlocks, extent_blocks));
   volume.stripe_width = width.value_or(choose_default_width(state, volume));
   if (volume.stripe_width > 1) return {};
   volume.stripe_width = 0;
@@ -56,6 +56,7 @@ VolumePlacement::VolumePlacement(const Fleet& fleet,
     : fleet_(fleet),
       id_(volume.id),
       layout_(*state.get_cluster(), volume),
+      extent_size_shift_(volume.extent_size_shift),
       previous_reserved_bytes_(volume.reserved_bytes),
       reserved_bytes_(std::max(reserved_bytes, volume.reserved_bytes)) {
   if (layout_.is_striped()) spread_.emplace(fleet, std::move(capacity), layout_.get_stripe_width());
@@ -117,7 +118,8 @@ Result<ReplicaSet> VolumePlacement::choose_disks(uint32_t index, Placement& plac
   const ReplicaSet disks =
       EVAC_TRY(placement.place_new_extent({.spread = spread_ ? &*spread_ : nullptr,
                                            .reserved_bytes = get_added_bytes(index),
-                                           .planned_bytes = &planned_bytes}));
+                                           .planned_bytes = &planned_bytes,
+                                           .extent_size_shift = extent_size_shift_}));
   count_copies(index, disks, planned_bytes);
   return disks;
 }

@@ -31,6 +31,7 @@ class VolumePlacement {
   const Fleet& fleet_;
   VolumeId id_;
   VolumeLayout layout_;
+  uint8_t extent_size_shift_;
   uint64_t previous_reserved_bytes_;
   uint64_t reserved_bytes_;
   std::optional<StripeSpread> spread_;

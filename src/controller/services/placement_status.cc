@@ -230,7 +230,7 @@ std::vector<BatchStatus> summarize_batches(const Fleet& fleet, const MapState& s
     const uint64_t extent_count = state.get_disk_extents(disk.record.id).size();
     if (extent_count == 0) continue;
     auto& total = totals[domains.get_location(disk.record.id).batch];
-    total.first += disk.record.is_lost() ? extent_count * state.get_cluster()->get_extent_size()
+    total.first += disk.record.is_lost() ? state.get_assigned_bytes(disk.record.id)
                                          : disk.report.usage.used_bytes;
     total.second += extent_count;
   }

@@ -3,6 +3,7 @@
 #include "config/units.h"
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
+#include "controller/moves/extent_size.h"
 #include "controller/moves/volume_placement.h"
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/record_wait.h"
@@ -29,7 +30,7 @@ Result<void> validate_size(const MapState& state, const VolumeRecord& volume, ui
     return make_error(ErrorCode::invalid_argument, "size={} is not a positive multiple of {} bytes",
                       size_bytes, unit);
   }
-  const uint64_t extent_size = state.get_cluster()->get_extent_size();
+  const uint64_t extent_size = state.get_cluster()->get_extent_blocks(volume) * kBlockSize;
   const uint64_t extent_count =
       VolumeLayout(*state.get_cluster(), volume).count_extents(size_bytes);
   if (extent_count > kMaximumVolumeExtents) {
@@ -49,10 +50,14 @@ Result<void> validate_size(const MapState& state, const VolumeRecord& volume, ui
 }
 
 /// True if `request` asks for the volume whose creation `existing` has begun.
-bool is_resumable(const VolumeRecord& existing, const CreateVolumeRequest& request) {
+bool is_resumable(const ClusterRecord& cluster, const VolumeRecord& existing,
+                  const CreateVolumeRequest& request) {
   const uint32_t width = std::max(existing.stripe_width, 1U);
-  return existing.state == VolumeState::creating && existing.size_bytes == request.size_bytes &&
-         existing.is_shared == request.is_shared && request.stripe_width.value_or(width) == width &&
+  const uint32_t extent_blocks = cluster.get_extent_blocks(existing);
+  return existing.state == VolumeState::creating &&
+         request.extent_blocks.value_or(extent_blocks) == extent_blocks &&
+         existing.size_bytes == request.size_bytes && existing.is_shared == request.is_shared &&
+         request.stripe_width.value_or(width) == width &&
          (width == 1 || request.stripe_unit_blocks.value_or(existing.stripe_unit_blocks) ==
                             existing.stripe_unit_blocks) &&
          (request.is_reserved || existing.reserved_bytes == 0);
@@ -95,7 +100,7 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
   if (const VolumeRecord* existing = state.find_volume(request.name)) {
     if (existing->creation_id == request.creation_id) return existing->id;
     // An interrupted creation is continued by any request for the same volume.
-    if (!is_resumable(*existing, request)) {
+    if (!is_resumable(*state.get_cluster(), *existing, request)) {
       return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
     }
     VolumeRecord volume = *existing;
@@ -112,6 +117,7 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
                       .size_bytes = request.size_bytes,
                       .is_shared = request.is_shared,
                       .creation_id = request.creation_id};
+  EVAC_TRY(choose_extent_size(state, request.extent_blocks, volume));
   EVAC_TRY(choose_stripes(state, request.stripe_width, request.stripe_unit_blocks, volume));
   EVAC_TRY(validate_size(state, volume, request.size_bytes));
   EVAC_TRY(Placement(controller_.fleet, state).place_new_extent());

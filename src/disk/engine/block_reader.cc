@@ -71,10 +71,10 @@ std::optional<Block> BlockReader::parse_slot(VersionKey key, IndexEntry entry,
 
 Task<Result<Block>> BlockReader::read_block(VersionKey key, IoPriority priority,
                                             std::function<void()> on_start) {
-  if (key.block.index >= layout_.extent_blocks) {
+  if (key.block.index >= kMaximumExtentBlocks) {
     co_return make_error(ErrorCode::invalid_argument,
-                         "block index={} is not below extent_blocks={}", key.block.index,
-                         layout_.extent_blocks);
+                         "block index={} is not below maximum_extent_blocks={}", key.block.index,
+                         kMaximumExtentBlocks);
   }
   IoStream stream(scheduler_, priority, IoKind::read, key.block.extent.volume);
   const auto report_start = [&] {

@@ -160,14 +160,15 @@ void BlockWriter::fail_requests(ExtentId extent) {
 
 Result<void> BlockWriter::validate_blocks(const Request& request) const {
   for (const Block& block : request.blocks) {
-    if (block.index >= layout_.extent_blocks) {
-      return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
-                        block.index, layout_.extent_blocks);
-    }
-    if (request.trimmed_block_count > layout_.extent_blocks - block.index) {
+    if (block.index >= kMaximumExtentBlocks) {
       return make_error(ErrorCode::invalid_argument,
-                        "first_index={} and block_count={} exceed extent_blocks={}", block.index,
-                        request.trimmed_block_count, layout_.extent_blocks);
+                        "block index={} is not below maximum_extent_blocks={}", block.index,
+                        kMaximumExtentBlocks);
+    }
+    if (request.trimmed_block_count > kMaximumExtentBlocks - block.index) {
+      return make_error(ErrorCode::invalid_argument,
+                        "first_index={} and block_count={} exceed maximum_extent_blocks={}",
+                        block.index, request.trimmed_block_count, kMaximumExtentBlocks);
     }
     if (block.layer == kHeadLimit) {
       return make_error(ErrorCode::invalid_argument, "layer={} is reserved for the head's limit",

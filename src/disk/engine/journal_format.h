@@ -70,8 +70,6 @@ struct SlotVersion {
 struct JournalJoin {
   uint32_t extent_index = 0;
   ReplicaJoin join;
-  /// Reserved; see kVolumeExtentSizeFeature. 0 stands for Superblock::extent_blocks.
-  uint32_t extent_blocks = 0;
 };
 
 /// The disk logs its writes as `stream` in the ring of the disk `host`.

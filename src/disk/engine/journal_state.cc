@@ -5,7 +5,7 @@ namespace {
 
 bool is_valid_entry(const Layout& layout, uint64_t index, IndexEntry entry) {
   // Zeros at version 0 revert a block to a hole.
-  return index < layout.extent_blocks && (entry.version != Version{} || !entry.has_data()) &&
+  return index < kMaximumExtentBlocks && (entry.version != Version{} || !entry.has_data()) &&
          (!entry.has_slot() || entry.slot < layout.slot_count);
 }
 
@@ -14,12 +14,6 @@ bool is_valid_layer_record(const Layout& layout, uint32_t index, const LayerReco
   return is_valid_entry(layout, index, entry) && record.layer != kHeadLimit &&
          (entry.version != Version{} || record.layer == Layer::base) &&
          (!record.slot_version || entry.has_slot());
-}
-
-bool uses_reserved_feature(const JournalRecord& record) {
-  return record.layer != 0 || std::ranges::any_of(record.joins, [](const JournalJoin& join) {
-           return join.extent_blocks != 0;
-         });
 }
 
 std::unexpected<Error> make_newer_record_error(const JournalRecord& record) {
@@ -32,7 +26,7 @@ std::unexpected<Error> make_newer_record_error(const JournalRecord& record) {
 }  // namespace
 
 Result<void> RecordReplay::apply_record(const JournalRecord& record) {
-  if (uses_reserved_feature(record)) return make_newer_record_error(record);
+  if (record.layer != 0) return make_newer_record_error(record);
   if (record.type != RecordType::put) apply_deferred_puts();
   bool is_valid = true;
   switch (record.type) {
@@ -130,13 +124,13 @@ bool RecordReplay::apply_group(const JournalRecord& record) {
   std::optional<EntryGroup> group = EntryGroup::unpack_group(*record.group);
   return group &&
          uint64_t{number} * EntryGroup::kSize + std::bit_width(group->get_written_bits()) <=
-             layout_.extent_blocks &&
+             kMaximumExtentBlocks &&
          state_.index.merge_group(record.extent, number, *std::move(group), layout_.slot_count);
 }
 
 bool RecordReplay::apply_trim_ranges(const JournalRecord& record) {
   return std::ranges::all_of(record.trim_ranges, [&](const TrimRange& range) {
-    if (range.first_index >= range.end_index || range.end_index > layout_.extent_blocks) {
+    if (range.first_index >= range.end_index || range.end_index > kMaximumExtentBlocks) {
       return false;
     }
     state_.index.set_trim_range(record.extent, range);

@@ -18,6 +18,11 @@ constexpr int32_t kExaminedNeighborCount = 8;
 /// The return of spilled blocks leaves this fraction of the slots to writes.
 constexpr uint32_t kReturnReserveDivisor = 64;
 
+uint32_t count_blocks(const BlockIndex& index, ExtentId extent) {
+  const ExtentIndex* entries = index.find_extent(extent);
+  return entries != nullptr ? entries->get_data_block_count() : 0;
+}
+
 }  // namespace
 
 Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state)
@@ -94,7 +99,8 @@ Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
   if (placement == Placement::spill && allocator_.get_free_spill_count() > 0) {
     return allocator_.find_spill_slot();
   }
-  return allocator_.find_first_free(allocator_.select_zone(key.extent, index_.get_entry(key)));
+  return allocator_.find_first_free(
+      allocator_.select_zone(key.extent, count_blocks(index_, key.extent), index_.get_entry(key)));
 }
 
 std::optional<uint32_t> Metadata::find_home_slot(BlockKey key) {
@@ -103,21 +109,27 @@ std::optional<uint32_t> Metadata::find_home_slot(BlockKey key) {
     return std::nullopt;
   }
   const SlotRange spill_area = allocator_.get_spill_area();
+  const bool has_several_zones = allocator_.exceeds_zone(count_blocks(index_, key.extent));
+  std::optional<uint32_t> neighbor_zone;
   for (int32_t distance = 1; distance <= kExaminedNeighborCount; ++distance) {
     for (const int32_t offset : {-distance, distance}) {
       // Both sums wrap around to values above their limits.
       const uint32_t index = key.index + offset;
-      if (index >= layout_.extent_blocks) continue;
+      if (index >= kMaximumExtentBlocks) continue;
       const IndexEntry neighbor = index_.get_entry({key.extent, index});
       const uint32_t slot = neighbor.slot - offset;
-      if (neighbor.has_slot() && !spill_area.has_slot(neighbor.slot) && slot < layout_.slot_count &&
-          !spill_area.has_slot(slot) && allocator_.is_free(slot) &&
-          allocator_.get_zone(slot) == allocator_.get_zone(neighbor.slot)) {
+      if (!neighbor.has_slot() || spill_area.has_slot(neighbor.slot)) continue;
+      const uint32_t zone = allocator_.get_zone(neighbor.slot);
+      if (slot < layout_.slot_count && !spill_area.has_slot(slot) && allocator_.is_free(slot) &&
+          allocator_.get_zone(slot) == zone) {
         return slot;
       }
+      if (has_several_zones && !neighbor_zone && allocator_.get_free_count(zone) > 0)
+        neighbor_zone = zone;
     }
   }
-  const uint32_t slot = find_slot(key, Placement::clustered).value();
+  const uint32_t slot = neighbor_zone ? allocator_.find_first_free(*neighbor_zone)
+                                      : find_slot(key, Placement::clustered).value();
   return spill_area.has_slot(slot) ? std::nullopt : std::optional(slot);
 }
 

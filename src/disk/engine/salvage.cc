@@ -125,7 +125,7 @@ class Salvage {
   /// an intact block.
   bool add_slot(uint32_t slot, const Buffer& bytes) {
     const std::optional<SlotHeader> header = parse_slot_header(layout_.uuid, bytes);
-    if (!header || header->key.index >= layout_.extent_blocks || header->version == Version{}) {
+    if (!header || header->key.index >= kMaximumExtentBlocks || header->version == Version{}) {
       return false;
     }
     const bool is_intact = bytes.size() == kSlotSize && has_valid_data(*header, bytes);

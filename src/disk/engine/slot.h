@@ -21,8 +21,6 @@ struct SlotHeader {
   /// Formats 1 to 3 do not store it.
   ReplicaJoin join;
   Layer layer = Layer::base;
-  /// Reserved; see kVolumeExtentSizeFeature.
-  uint32_t extent_blocks = 0;
 };
 
 inline Buffer build_slot_header(Uuid uuid, const SlotHeader& header) {
@@ -51,8 +49,7 @@ inline void append_slot_pages(Uuid uuid, BlockKey key, const Block& block, Repli
 /// Returns nothing if the header is invalid, or uses a reserved feature.
 inline std::optional<SlotHeader> parse_slot_header(Uuid uuid, const Buffer& slot) {
   const auto header = decode_page<SlotHeader>(slot, PageType::slot_header, uuid);
-  return header && header->layer != kHeadLimit && header->extent_blocks == 0 ? header
-                                                                             : std::nullopt;
+  return header && header->layer != kHeadLimit ? header : std::nullopt;
 }
 
 /// Returns the block in `slot` without verifying it.

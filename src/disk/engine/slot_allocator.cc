@@ -101,12 +101,15 @@ void SlotAllocator::restore_extent(ExtentId extent, const ExtentIndex& entries,
   if (zones_.size() > 1 && has_vote) home_zones_[extent] = home;
 }
 
-uint32_t SlotAllocator::select_zone(ExtentId extent, IndexEntry previous) {
+uint32_t SlotAllocator::select_zone(ExtentId extent, uint32_t block_count, IndexEntry previous) {
   if (zones_.size() == 1) return 0;
   const auto home = home_zones_.find(extent);
   const bool has_home = home != home_zones_.end();
-  if (has_home && get_free_count(home->second) > rewrite_reserve_) return home->second;
   const bool is_spilled = spill_area_.has_slot(previous.slot);
+  // Such rewrites would fill each new home zone, and leave holes in all earlier ones.
+  const bool keeps_zone = previous.has_slot() && !is_spilled && exceeds_zone(block_count);
+  if (has_home && !keeps_zone && get_free_count(home->second) > rewrite_reserve_)
+    return home->second;
   if (is_spilled && has_home && get_free_count(home->second) > 0) return home->second;
   if (previous.has_slot() && !is_spilled) {
     const uint32_t zone = get_zone(previous.slot);

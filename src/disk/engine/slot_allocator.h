@@ -11,8 +11,9 @@ namespace evac::store {
 
 /// Tracks the free slots and keeps each extent physically clustered. The slots are divided into
 /// zones of one extent plus some slack, and each extent has a home zone whose holes its rewrites
-/// fill. The last slots also form the spill area, and their zones become homes last. This is only a
-/// policy, which is not stored: zones are shared when no empty one is left.
+/// fill. In an extent that has outgrown a zone, a rewrite stays in the zone of its block. The last
+/// slots also form the spill area, and their zones become homes last. This is only a policy, which
+/// is not stored: zones are shared when no empty one is left.
 class SlotAllocator {
  public:
   explicit SlotAllocator(const Layout& layout);
@@ -27,11 +28,14 @@ class SlotAllocator {
   }
   uint32_t get_free_count() const { return free_count_; }
   uint32_t get_free_count(uint32_t zone) const { return zones_[zone].free_count; }
+  bool exceeds_zone(uint32_t block_count) const {
+    return block_count > zone_size_ - rewrite_reserve_;
+  }
   bool is_free(uint32_t slot) const { return free_slots_[slot]; }
 
-  /// Returns a zone with a free slot for a block of `extent` that replaces `previous`.
-  /// Precondition: get_free_count() is not 0.
-  uint32_t select_zone(ExtentId extent, IndexEntry previous);
+  /// Returns a zone with a free slot for a block of `extent` that replaces `previous`. The extent
+  /// has `block_count` blocks. Precondition: get_free_count() is not 0.
+  uint32_t select_zone(ExtentId extent, uint32_t block_count, IndexEntry previous);
   /// Precondition: get_free_count(zone) is not 0.
   uint32_t find_first_free(uint32_t zone);
   /// Returns the next free slot after `slot`, wrapping around at the end of the disk.

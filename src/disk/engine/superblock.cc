@@ -22,7 +22,7 @@ uint64_t get_usable_size(uint64_t device_size) {
 /// Names the first reserved feature among `features`.
 std::string_view describe_features(uint64_t features) {
   if ((features & kSpillZoneFeature) != 0) return "spill zones";
-  return (features & kVolumeExtentSizeFeature) != 0 ? "extent sizes by volume" : "unknown";
+  return "unknown";
 }
 
 Result<Superblock> parse_superblock(const Buffer& page) {

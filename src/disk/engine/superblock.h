@@ -10,7 +10,6 @@ namespace evac::store {
 
 inline constexpr uint32_t kFormatVersion = 4;
 inline constexpr uint64_t kMinimumDeviceSize = 8 * kMiB;
-inline constexpr uint32_t kMaximumExtentBlocks = 1U << 24U;
 /// The two copies at the start of a disk.
 inline constexpr uint64_t kSuperblockAreaSize = 2 * kPageSize;
 
@@ -26,8 +25,6 @@ inline constexpr uint64_t kWriteLogFeature = 1U << 3U;
 inline constexpr uint64_t kSpillZoneFeature = 1U << 4U;
 /// The disk can have records outside Layer::base.
 inline constexpr uint64_t kLayerFeature = 1U << 5U;
-/// Reserved for slot headers and join records with their own `extent_blocks`.
-inline constexpr uint64_t kVolumeExtentSizeFeature = 1U << 6U;
 /// A flash device, which holds a ring of the write log and no extent.
 inline constexpr uint64_t kLogDeviceFeature = 1U << 7U;
 /// The features that this program serves.

@@ -29,8 +29,7 @@ std::vector<BlockInfo> list_stored_records(const BlockStore& store, ExtentId ext
 
 std::set<uint32_t> list_stored_indices(const BlockStore& store, ExtentId extent) {
   std::set<uint32_t> indices;
-  for (const BlockInfo& record :
-       list_stored_records(store, extent, 0, store.get_superblock().extent_blocks)) {
+  for (const BlockInfo& record : list_stored_records(store, extent, 0, kMaximumExtentBlocks)) {
     indices.insert(record.index);
   }
   return indices;
@@ -48,7 +47,7 @@ class Restoration {
         observed_(copy_->observed) {}
 
   Task<Result<void>> run() {
-    co_await collect_tables(shard_.view.get_cluster().extent_blocks);
+    co_await collect_tables(kMaximumExtentBlocks);
     const SynchronizationQuorum quorum = tables_.get_quorum(observed_.entry);
     if (!quorum.get_read_floor()) {
       co_await shard_.directory.refresh_locations(observed_.entry.get_members());

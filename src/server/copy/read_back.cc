@@ -18,7 +18,7 @@ Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& repli
   DiskList targets;
   std::ranges::copy_if(entry.get_members(), std::back_inserter(targets),
                        [&](DiskId member) { return !contains_disk(entry.current, member); });
-  const uint32_t block_count = shard.view.get_cluster().extent_blocks;
+  const auto block_count = static_cast<uint32_t>(replica.unread_blocks.size());
   TableSet tables;
   ReplicaRound round(shard.directory, replica.extent, observed);
   tables.request_tables(round, targets, {.block_count = block_count});

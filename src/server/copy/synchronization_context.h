@@ -14,7 +14,7 @@ struct SynchronizationContext {
     return disk.store->get_version_info(replica.extent, address.index,
                                         get_layers().round_up_limit(address.limit));
   }
-  uint32_t get_extent_blocks() const { return shard.view.get_cluster().extent_blocks; }
+  uint32_t get_extent_blocks() const { return shard.view.get_extent_blocks(replica.extent.volume); }
   bool is_new_member() const { return !contains_disk(observed.entry.current, disk.id); }
   DiskPresence get_presence(DiskId member) const {
     return shard.directory.get_presence(member, observed.revision);

@@ -15,7 +15,7 @@ Task<Result<std::vector<uint32_t>>> find_undecided_blocks(const RequestTarget& t
   const ExtentEntry& entry = observed.entry;
   TableSet tables;
   const auto has_final_holes = [&] { return tables.get_hole_quorum(entry).is_final(Version{}); };
-  for (const uint32_t block_count : {0U, shard.view.get_cluster().extent_blocks}) {
+  for (const uint32_t block_count : {0U, kMaximumExtentBlocks}) {
     // A member that has missed a restart would accept the ballots whose promises that has erased.
     const Revision start_revision = tables.get_quorum(entry).get_peer_start_revision();
     tables = {};

@@ -89,7 +89,7 @@ class FloorRaiser {
             [&](size_t position) { return complete_write(indices[position]); }));
         EVAC_CO_TRY(co_await synchronize_members());
       }
-      EVAC_CO_TRY(co_await collect_tables(shard_.view.get_cluster().extent_blocks));
+      EVAC_CO_TRY(co_await collect_tables(kMaximumExtentBlocks));
       if (has_restarted_member()) co_return make_refusal("a member has restarted");
       // Another member has been faster.
       if (tables_.get_highest_floor() >= get_fence().version)

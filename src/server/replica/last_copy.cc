@@ -26,7 +26,7 @@ void mask_kept_blocks(std::span<BlockInfo> table, const HostedDisk& disk, const 
   }
 }
 
-size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks) {
+size_t accept_block_losses(HostedDisk& disk) {
   size_t block_count = 0;
   for (const auto& [extent, replica] : disk.replicas) {
     std::vector<BlockInfo> blocks = replica->kept_blocks;
@@ -34,7 +34,7 @@ size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks) {
     const bool will_leave = is_leaving(disk, *replica) || disk.instruction.is_flagged;
     if (will_leave && disk.store->get_summary(extent).has_corrupt_block()) {
       std::ranges::copy_if(
-          disk.store->get_record_table(extent, 0, extent_blocks), std::back_inserter(blocks),
+          disk.store->get_record_table(extent, 0, kMaximumExtentBlocks), std::back_inserter(blocks),
           [](const BlockInfo& block) { return block.state == BlockState::corrupt; });
     }
     if (blocks.empty()) continue;

@@ -15,6 +15,6 @@ void mask_kept_blocks(std::span<BlockInfo> table, const HostedDisk& disk, const 
 
 /// Gives up the blocks that `disk` masks, will mask in its drain, or has not replaced with lost
 /// blocks, and returns their number.
-size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks);
+size_t accept_block_losses(HostedDisk& disk);
 
 }  // namespace evac

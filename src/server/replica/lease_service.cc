@@ -62,8 +62,8 @@ Task<Result<LeaseSpaceRequest::Response>> LeaseService::lease_space(
     const LeaseSpaceRequest& request, const RpcServer::Peer& peer) {
   const RequestTarget target =
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
-  EVAC_CO_TRY(
-      validate_blocks(shard_.view, request.first_index, request.block_count, kMaximumRangeBlocks));
+  EVAC_CO_TRY(validate_blocks(shard_.view, target.extent, request.first_index, request.block_count,
+                              kMaximumRangeBlocks));
   if (const uint32_t new_count = count_new_blocks(target, request); new_count > 0) {
     co_await wait_for_queued_writes(target, new_count);
     EVAC_CO_TRY(target.check_serving());

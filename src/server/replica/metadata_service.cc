@@ -60,7 +60,7 @@ Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageR
 Task<Result<EmptyResponse>> MetadataService::accept_block_loss(
     const AcceptBlockLossRequest& request) {
   const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.header.disk));
-  if (accept_block_losses(*disk, shard_.view.get_cluster().extent_blocks) == 0) {
+  if (accept_block_losses(*disk) == 0) {
     co_return make_error(ErrorCode::conflict,
                          "{} has no block that delays a move or a verification", disk->id);
   }

@@ -48,7 +48,8 @@ void ReadService::add_methods(RpcServer& server, DiskRequestRunner& disk_request
 
 Task<Result<ReadBlockRequest::Response>> ReadService::read_block(const ReadBlockRequest& request,
                                                                  const RpcServer::Peer& peer) {
-  EVAC_CO_TRY(validate_blocks(shard_.view, 0, request.range.count_blocks(), 1));
+  EVAC_CO_TRY(
+      validate_blocks(shard_.view, request.header.extent, 0, request.range.count_blocks(), 1));
   auto range =
       EVAC_CO_TRY(co_await read_range({request.header, request.index, request.is_version_only,
                                        request.range, request.tie_id, request.detail},
@@ -73,7 +74,8 @@ Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRange
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
   EVAC_CO_TRY(validate_range(request.range));
   const uint32_t block_count = request.range.count_blocks();
-  EVAC_CO_TRY(validate_blocks(shard_.view, request.index, block_count, kMaximumRangeBlocks));
+  EVAC_CO_TRY(
+      validate_blocks(shard_.view, target.extent, request.index, block_count, kMaximumRangeBlocks));
   if (request.detail == ReadDetail::completed_writes) {
     co_await wait_for_admitted_writes(target, request.index, block_count);
   }
@@ -138,7 +140,7 @@ Task<Result<PrefetchBlocksRequest::Response>> ReadService::prefetch_blocks(
     const PrefetchBlocksRequest& request, const RpcServer::Peer& peer) {
   const RequestTarget target =
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
-  EVAC_CO_TRY(validate_blocks(shard_.view, request.first_index, request.block_count,
+  EVAC_CO_TRY(validate_blocks(shard_.view, target.extent, request.first_index, request.block_count,
                               PrefetchBlocksRequest::kMaximumBlocks));
   if (!target.is_stale() && target.replica->get_trust().is_verified()) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());

@@ -16,16 +16,17 @@ Result<std::shared_ptr<HostedDisk>> find_serving_disk(const ShardState& shard, D
                     has_failed ? "has failed" : "is not served at this address");
 }
 
-Result<void> validate_index(const ShardView& view, uint32_t index) {
-  if (index < view.get_cluster().extent_blocks) return {};
+Result<void> validate_index(const ShardView& view, ExtentId extent, uint32_t index) {
+  const uint32_t extent_blocks = view.get_extent_blocks(extent.volume);
+  if (index < extent_blocks) return {};
   return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
-                    index, view.get_cluster().extent_blocks);
+                    index, extent_blocks);
 }
 
-Result<void> validate_blocks(const ShardView& view, uint32_t first_index, size_t block_count,
-                             uint32_t maximum_count) {
-  EVAC_TRY(validate_index(view, first_index));
-  maximum_count = std::min(maximum_count, view.get_cluster().extent_blocks - first_index);
+Result<void> validate_blocks(const ShardView& view, ExtentId extent, uint32_t first_index,
+                             size_t block_count, uint32_t maximum_count) {
+  EVAC_TRY(validate_index(view, extent, first_index));
+  maximum_count = std::min(maximum_count, view.get_extent_blocks(extent.volume) - first_index);
   if (block_count > 0 && block_count <= maximum_count) return {};
   return make_error(ErrorCode::invalid_argument, "block_count={} at index={} is not in 1..{}",
                     block_count, first_index, maximum_count);

@@ -34,8 +34,8 @@ Task<Result<RequestTarget>> admit_request(ShardState& shard, const ReplicaHeader
                                           const RpcPeer* peer = nullptr);
 
 Result<std::shared_ptr<HostedDisk>> find_serving_disk(const ShardState& shard, DiskId id);
-Result<void> validate_index(const ShardView& view, uint32_t index);
-Result<void> validate_blocks(const ShardView& view, uint32_t first_index, size_t block_count,
-                             uint32_t maximum_count);
+Result<void> validate_index(const ShardView& view, ExtentId extent, uint32_t index);
+Result<void> validate_blocks(const ShardView& view, ExtentId extent, uint32_t first_index,
+                             size_t block_count, uint32_t maximum_count);
 
 }  // namespace evac

@@ -51,7 +51,7 @@ Task<Result<ResolveBlockRequest::Response>> ResolutionService::resolve_block(
     const ResolveBlockRequest& request, const RpcServer::Peer& peer) {
   const RequestTarget target =
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
-  EVAC_CO_TRY(validate_index(shard_.view, request.index));
+  EVAC_CO_TRY(validate_index(shard_.view, target.extent, request.index));
   if (target.is_stale()) co_return ResolveBlockRequest::Response{target.make_status()};
   const auto volume_name = EVAC_CO_TRY(observe_volume_name(shard_.view, request.header, *peer));
   auto response = co_await resolve_replica_block(target, request, volume_name);
@@ -75,7 +75,7 @@ Task<Result<ResolveExtentRequest::Response>> ResolutionService::resolve_extent(
 Task<Result<PrepareBlockRequest::Response>> ResolutionService::prepare_block(
     const PrepareBlockRequest& request) {
   const RequestTarget target = EVAC_CO_TRY(co_await admit_request(shard_, request.header));
-  EVAC_CO_TRY(validate_index(shard_.view, request.index));
+  EVAC_CO_TRY(validate_index(shard_.view, target.extent, request.index));
   if (target.is_stale()) co_return PrepareBlockRequest::Response{target.make_status()};
   const Version promise = EVAC_CO_TRY(co_await promise_ballot(
       shard_.view, *target.disk, *target.replica, request.index, request.ballot));
@@ -96,7 +96,7 @@ Task<Result<PrepareBlockRequest::Response>> ResolutionService::prepare_block(
 Task<Result<AcceptBlockRequest::Response>> ResolutionService::accept_block(
     const AcceptBlockRequest& request) {
   const RequestTarget target = EVAC_CO_TRY(co_await admit_request(shard_, request.header));
-  EVAC_CO_TRY(validate_index(shard_.view, request.block.index));
+  EVAC_CO_TRY(validate_index(shard_.view, target.extent, request.block.index));
   if (target.is_stale()) co_return AcceptBlockRequest::Response{target.make_status()};
   EVAC_CO_TRY(check_intact(request.block));
   const Block& block = request.block;

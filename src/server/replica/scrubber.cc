@@ -176,7 +176,7 @@ Task<std::vector<BlockInfo>> scrub_extent(const ShardState& shard, HostedDisk& d
                                           ExtentId extent,
                                           std::function<double()> get_bytes_per_second) {
   std::vector<BlockInfo> table =
-      disk.store->get_record_table(extent, 0, shard.view.get_cluster().extent_blocks);
+      disk.store->get_record_table(extent, 0, shard.view.get_extent_blocks(extent.volume));
   std::erase_if(table, [](const BlockInfo& block) { return block.state == BlockState::zero; });
   std::vector<BlockInfo> unreadable_blocks;
   const size_t batch_blocks =

@@ -20,8 +20,8 @@ Result<void> validate_reserved_version(const RequestTarget& target, Version vers
 Result<void> validate_shared_write(const RequestTarget& target, const SharedWriteRequest& request) {
   EVAC_TRY(validate_reserved_version(target, request.version));
   const bool is_trim = request.blocks.empty();
-  EVAC_TRY(validate_blocks(target.shard->view, request.first_index, request.block_count,
-                           is_trim ? UINT32_MAX : kMaximumRangeBlocks));
+  EVAC_TRY(validate_blocks(target.shard->view, target.extent, request.first_index,
+                           request.block_count, is_trim ? UINT32_MAX : kMaximumRangeBlocks));
   for (uint32_t index = request.first_index; const Block& block : request.blocks) {
     if (request.blocks.size() != request.block_count || block.index != index++ ||
         block.version != request.version || block.layer != Layer::base) {
@@ -36,8 +36,8 @@ Result<void> validate_shared_write(const RequestTarget& target, const SharedWrit
 
 Version find_highest_stored_version(const RequestTarget& target) {
   Version highest = get_write_fence(*target.disk, *target.replica);
-  const RangeTable table = target.disk->store->get_range_table(
-      target.extent, 0, target.shard->view.get_cluster().extent_blocks);
+  const RangeTable table =
+      target.disk->store->get_range_table(target.extent, 0, kMaximumExtentBlocks);
   for (const BlockInfo& block : table.blocks) highest = std::max(highest, block.version);
   for (const ZeroRange& range : table.zero_ranges) highest = std::max(highest, range.version);
   return highest;

@@ -42,7 +42,7 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   if (auto table = make_former_copy_table(shard_, request.header)) co_return *std::move(table);
   const RequestTarget target =
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
-  EVAC_CO_TRY(validate_index(shard_.view, request.first_index));
+  EVAC_CO_TRY(validate_index(shard_.view, target.extent, request.first_index));
   if (!target.is_stale()) {
     Replica& replica = *target.replica;
     replica.raise_peer_start_revision(request.peer_start_revision);
@@ -61,7 +61,7 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   GetTableRequest::Response response{target.make_status()};
   if (target.is_stale()) co_return response;
   EVAC_CO_TRY(target.disk->check_failed_writes(*target.replica, request.header.generation, 0,
-                                               shard_.view.get_cluster().extent_blocks));
+                                               kMaximumExtentBlocks));
   const BlockStore& store = *target.disk->store;
   response.summary = store.get_summary(request.header.extent);
   response.is_salvaged = !target.replica->get_trust().is_verified() && store.is_salvaged();
@@ -80,8 +80,8 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   response.is_version_unused =
       target.replica->version_reservation.is_unused(request.queried_version);
   if (request.block_count > 0) {
-    const uint32_t block_count = std::min(
-        request.block_count, shard_.view.get_cluster().extent_blocks - request.first_index);
+    const uint32_t block_count =
+        std::min(request.block_count, kMaximumExtentBlocks - request.first_index);
     RangeTable table = make_version_table(store, request, block_count);
     response.blocks = std::move(table.blocks);
     response.zero_ranges = std::move(table.zero_ranges);
@@ -114,7 +114,8 @@ Task<Result<FetchBlocksRequest::Response>> SynchronizationService::fetch_blocks(
     co_return make_error(ErrorCode::invalid_argument, "limit count={} differs from block count={}",
                          request.limits.size(), request.indices.size());
   }
-  for (const uint32_t index : request.indices) EVAC_CO_TRY(validate_index(shard_.view, index));
+  for (const uint32_t index : request.indices)
+    EVAC_CO_TRY(validate_index(shard_.view, target.extent, index));
   if (target.is_stale()) co_return FetchBlocksRequest::Response{target.make_status()};
 
   // Staged batches have their own buffers, so the backlog of clients must not exclude them.

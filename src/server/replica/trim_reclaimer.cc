@@ -81,10 +81,10 @@ class TrimReclaimer {
 
   std::vector<Candidate*> select_candidates(TrimPressure pressure) {
     const bool is_urgent = pressure != TrimPressure::none;
-    const uint32_t extent_blocks = shard_.view.get_cluster().extent_blocks;
-    const uint32_t minimum_count = is_urgent ? 0 : extent_blocks / kTrimmedShareDivisor;
     std::vector<Candidate*> selected;
     for (auto& [extent, candidate] : candidates_) {
+      const uint32_t minimum_count =
+          is_urgent ? 0 : shard_.view.get_extent_blocks(extent.volume) / kTrimmedShareDivisor;
       if (candidate.trimmed.record_count >= minimum_count && candidate.retry_time <= get_now() &&
           permits_fence(candidate, pressure)) {
         selected.push_back(&candidate);
@@ -96,8 +96,12 @@ class TrimReclaimer {
           candidate->trimmed.record_count,
           mix_bits(hash_value(candidate->trimmed.extent) ^ mix_bits(std::to_underlying(disk_.id))));
     });
-    const size_t limit = is_urgent ? divide_rounding_up(kUrgentBlocksPerPass, extent_blocks) : 1;
-    selected.resize(std::min(selected.size(), limit));
+    size_t count = 0;
+    for (uint64_t block_count = 0;
+         count < selected.size() && block_count < (is_urgent ? kUrgentBlocksPerPass : 1); ++count) {
+      block_count += shard_.view.get_extent_blocks(selected[count]->trimmed.extent.volume);
+    }
+    selected.resize(count);
     return selected;
   }
 

@@ -19,7 +19,8 @@ Task<Result<WriteBlockRequest::Response>> WriteService::write_block(
 
 Task<Result<WriteRangeRequest::Response>> WriteService::write_range(
     const WriteRangeRequest& request, const RpcServer::Peer& peer) {
-  EVAC_CO_TRY(validate_blocks(shard_.view, 0, request.blocks.size(), kMaximumRangeBlocks));
+  EVAC_CO_TRY(validate_blocks(shard_.view, request.header.extent, 0, request.blocks.size(),
+                              kMaximumRangeBlocks));
   std::vector<WriteBlockRequest> writes;
   writes.reserve(request.blocks.size());
   for (const Block& block : request.blocks) {
@@ -35,8 +36,8 @@ Task<Result<WriteRangeRequest::Response>> WriteService::write_range(
 Task<Result<WriteBlockRequest::Response>> WriteService::write_blocks(
     std::span<const WriteBlockRequest> writes, const RpcPeer& peer) {
   const RequestTarget target = EVAC_CO_TRY(co_await admit_request(shard_, writes[0].header, &peer));
-  EVAC_CO_TRY(
-      validate_blocks(shard_.view, writes[0].block.index, writes.size(), kMaximumRangeBlocks));
+  EVAC_CO_TRY(validate_blocks(shard_.view, target.extent, writes[0].block.index, writes.size(),
+                              kMaximumRangeBlocks));
   for (const WriteBlockRequest& request : writes) {
     if (!is_untrusted_writer(peer) || target.is_stale()) break;
     EVAC_CO_TRY(co_await check_writer(shard_.view, peer, request));

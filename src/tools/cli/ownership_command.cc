@@ -26,11 +26,14 @@ std::string describe_connections(const ConnectionInfo& connection) {
 
 Result<void> show_volume(Invocation& invocation, ClusterSession& session,
                          const OwnershipOptions& options) {
-  const ShowVolumeRequest request{EVAC_TRY(fetch_volume(session, options.name)).id};
+  const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  const ShowVolumeRequest request{EVAC_TRY(find_volume(listing, options.name)).id};
   const auto response = EVAC_TRY(session.call_controller(request, kRequestTimeout));
   const VolumeRecord& volume = response.volume;
+  const uint64_t extent_size = listing.cluster.get_extent_blocks(volume) * kBlockSize;
   Json document = convert_to_json(volume);
-  document.update({{"used_bytes", response.used_bytes},
+  document.update({{"extent_size_bytes", extent_size},
+                   {"used_bytes", response.used_bytes},
                    {"unreachable_extents", response.unreachable_extent_count},
                    {"owner", convert_name_to_json(volume.owner)},
                    {"fenced_owners", volume.fences.owners},
@@ -43,6 +46,7 @@ Result<void> show_volume(Invocation& invocation, ClusterSession& session,
                                 {"Size", format_size(volume.size_bytes)},
                                 {"Used", used},
                                 {"Reserved", volume.reserved_bytes > 0 ? "yes" : "no"},
+                                {"Extent size", format_size(extent_size)},
                                 {"Stripes", describe_stripes(volume)},
                                 {"Shared", volume.is_shared ? "yes" : "no"},
                                 {"Owner", volume.has_owner() ? volume.owner : "none"}};

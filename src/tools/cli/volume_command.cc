@@ -22,6 +22,7 @@ struct VolumeOptions {
   bool is_reserved = false;
   std::optional<uint32_t> stripe_width;
   std::optional<uint32_t> stripe_unit_blocks;
+  std::optional<uint32_t> extent_blocks;
   bool is_read_only = false;
   uint64_t gateway_index = 0;
   uint64_t block_index = 0;
@@ -30,14 +31,14 @@ struct VolumeOptions {
   std::optional<nbd::ExportName> source_export;
 };
 
-Result<uint32_t> parse_stripe_unit(std::string_view text) {
+Result<uint32_t> parse_block_count(std::string_view text) {
   const uint64_t size_bytes = EVAC_TRY(parse_size(text));
   if (std::has_single_bit(size_bytes) && size_bytes >= kBlockSize &&
-      std::in_range<uint32_t>(size_bytes / kBlockSize)) {
+      size_bytes <= kMaximumExtentBlocks * kBlockSize) {
     return static_cast<uint32_t>(size_bytes / kBlockSize);
   }
-  return make_error(ErrorCode::invalid_argument,
-                    "'{}' is not a power of two between 64KiB and the extent size", text);
+  return make_error(ErrorCode::invalid_argument, "'{}' is not a power of two between 64KiB and {}",
+                    text, format_exact_size(kMaximumExtentBlocks * kBlockSize));
 }
 
 Result<void> create_volume(Invocation& invocation, ClusterSession& session,
@@ -50,7 +51,8 @@ Result<void> create_volume(Invocation& invocation, ClusterSession& session,
                                     .creation_id = get_random().draw_uuid(),
                                     .stripe_width = options.stripe_width,
                                     .stripe_unit_blocks = options.stripe_unit_blocks,
-                                    .is_reserved = options.is_reserved};
+                                    .is_reserved = options.is_reserved,
+                                    .extent_blocks = options.extent_blocks};
   const VolumeRecord volume = EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
   print_result(invocation, convert_to_json(volume),
                fmt::format("Created volume {} of {}", volume.name, format_size(volume.size_bytes)));
@@ -217,7 +219,11 @@ void register_volume_commands(Command root) {
                    "16, or fewer in a small volume or cluster)"},
                   options->stripe_width, make_integer_parser(1, UINT32_MAX))
       .add_option({"--stripe-unit", "SIZE", "Consecutive data in one extent (default: 1MiB)"},
-                  options->stripe_unit_blocks, parse_stripe_unit);
+                  options->stripe_unit_blocks, parse_block_count)
+      .add_option({"--extent-size", "SIZE",
+                   "Unit of placement, from the cluster's extent size to 16GiB (default: by the "
+                   "sizes of the volume and the disks)"},
+                  options->extent_blocks, parse_block_count);
   group.add_command("list", "List the volumes and their used space", {"evac volume list --json"},
                     make_cluster_action(list_volumes));
   add_command("grow", "Enlarge a volume; clients see the size when they reconnect",

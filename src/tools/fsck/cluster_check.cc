@@ -149,7 +149,7 @@ class ClusterChecker {
   Task<TableSet> collect_tables(ReplicaRound& round, DiskList disks) const {
     TableSet tables;
     tables.request_tables(round, disks,
-                          {.block_count = cluster_.extent_blocks, .includes_retained = true});
+                          {.block_count = kMaximumExtentBlocks, .includes_retained = true});
     // Waits for all, even after a redirect, because the callbacks refer to `tables`.
     while (!round.get_pending_disks().empty()) co_await round.wait_for_progress();
     co_return tables;

@@ -19,7 +19,8 @@ Task<Result<void>> OperatorActions::create_volume(bool is_shared) {
                                     .is_shared = is_shared,
                                     .creation_id = simulator_.get_random().draw_uuid(),
                                     .stripe_width = testbed_.plan.stripe_width,
-                                    .stripe_unit_blocks = testbed_.plan.stripe_unit_blocks};
+                                    .stripe_unit_blocks = testbed_.plan.stripe_unit_blocks,
+                                    .extent_blocks = testbed_.plan.extent_blocks};
   testbed_.workload.add_volume(EVAC_CO_TRY(co_await controllers_.call(request)));
   co_return {};
 }
@@ -27,8 +28,10 @@ Task<Result<void>> OperatorActions::create_volume(bool is_shared) {
 Task<Result<void>> OperatorActions::fill_disks(Network& network) {
   const uint64_t size = testbed_.plan.filler_block_count * kBlockSize;
   if (size == 0) co_return {};
-  const CreateVolumeRequest request{
-      .name = "filler", .size_bytes = size, .creation_id = get_random().draw_uuid()};
+  const CreateVolumeRequest request{.name = "filler",
+                                    .size_bytes = size,
+                                    .creation_id = get_random().draw_uuid(),
+                                    .extent_blocks = testbed_.plan.extent_blocks};
   filler_volume_ = EVAC_CO_TRY(co_await controllers_.call(request)).id;
   testbed_.monitor.remove_volume(filler_volume_);
   VolumeClient client(network, {.controllers = testbed_.cluster.get_controller_addresses()});

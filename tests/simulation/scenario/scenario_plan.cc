@@ -115,6 +115,8 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
   plan.stripe_width = draw_option(simulator, {1, 1, 2, 3});
   plan.stripe_unit_blocks =
       std::min(draw_option(simulator, {1U, 2U, 4U}), plan.layout.extent_blocks);
+  plan.extent_blocks = plan.layout.extent_blocks;
+  if (seed % 2 == 1 && plan.extent_blocks <= 8) plan.layout.extent_blocks = 1;
   if (seed >= kFirstLongOutageSeed) {
     plan.fault_phase = simulator.draw_duration(30s, 150s);
     plan.burst_period = plan.fault_phase / kBurstCount;

@@ -43,6 +43,8 @@ struct ScenarioPlan {
   uint32_t volume_block_count = 0;
   uint32_t stripe_width = 1;
   uint32_t stripe_unit_blocks = 1;
+  /// Of all volumes. It can exceed that of `layout`.
+  uint32_t extent_blocks = 1;
   /// Size of a volume that is written once at the start, to bring the disks close to full.
   uint32_t filler_block_count = 0;
   /// Clients start their requests close to the multiples of this period, so that they collide.

@@ -76,11 +76,11 @@ TEST_F(BlockStoreTest, DataReplacesLostBlockWhoseRecordIsNotDurableYet) {
 }
 
 TEST_F(BlockStoreTest, RejectsInvalidIndexAndSize) {
-  EXPECT_EQ(write(extent_, make_data_block(kExtentBlocks, 1)).error().code,
+  EXPECT_EQ(write(extent_, make_data_block(kMaximumExtentBlocks, 1)).error().code,
             ErrorCode::invalid_argument);
   EXPECT_EQ(write(extent_, {0, {1, 1}, 0, Buffer::allocate(512)}).error().code,
             ErrorCode::invalid_argument);
-  EXPECT_EQ(read(extent_, kExtentBlocks).error().code, ErrorCode::invalid_argument);
+  EXPECT_EQ(read(extent_, kMaximumExtentBlocks).error().code, ErrorCode::invalid_argument);
 }
 
 TEST_F(BlockStoreTest, AcceptsUnalignedBuffer) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "disk/engine/migration/old_journal_decoder.h"
+#include "disk/engine/slot_allocator.h"
 #include "support/store_fixture.h"
 
 namespace evac::index_test {
@@ -10,6 +11,27 @@ std::vector<Block> make_zero_blocks(uint32_t count, uint64_t counter) {
   std::vector<Block> blocks(count);
   for (uint32_t index = 0; index < count; ++index) blocks[index] = make_zero_block(index, counter);
   return blocks;
+}
+
+TEST(SlotAllocatorTest, KeepsAnExtentOfSeveralZonesCompactWhileItGrowsAndIsRewritten) {
+  constexpr uint32_t kZoneBlocks = 64;
+  store::SlotAllocator allocator(store::Layout({.size_bytes = kGiB, .extent_blocks = kZoneBlocks}));
+  Random random(1);
+  std::vector<uint32_t> slots;
+  const auto take_slot = [&](store::IndexEntry previous) {
+    const uint32_t slot =
+        allocator.find_first_free(allocator.select_zone(make_extent(0), slots.size(), previous));
+    allocator.take_slot(slot);
+    return slot;
+  };
+  while (slots.size() < 16 * kZoneBlocks) {
+    slots.push_back(take_slot({}));
+    for (int count = 0; count < 10; ++count) {
+      uint32_t& slot = slots[random.draw_below(slots.size())];
+      allocator.free_slot(std::exchange(slot, take_slot({{0, 1}, slot})));
+    }
+  }
+  EXPECT_LE(allocator.get_zone(std::ranges::max(slots)), 16);
 }
 
 TEST(EntryGroupTest, MatchesArrayForFieldsOfEveryWidth) {

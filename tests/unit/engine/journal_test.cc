@@ -291,9 +291,7 @@ TEST_F(JournalTest, SkipsOptionalRecordsAndFieldsAndRefusesUnknownRequiredRecord
     expect_complete_journal();
   }
   const std::vector<store::JournalRecord> refused_records{
-      {.type = store::RecordType{99}},
-      {.type = store::RecordType::put, .layer = 1},
-      {.type = store::RecordType::join, .joins = {{.extent_blocks = 128}}}};
+      {.type = store::RecordType{99}}, {.type = store::RecordType::put, .layer = 1}};
   for (const store::JournalRecord& record : refused_records) {
     write_record(record);
     const Result<void> opened = reopen();

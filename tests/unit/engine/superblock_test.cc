@@ -96,10 +96,9 @@ TEST_F(SuperblockTest, PreservesUnknownFieldsAndRefusesUnknownFeatures) {
 
 TEST_F(SuperblockTest, RefusesReservedFeaturesAndFieldsWithoutAWrite) {
   ASSERT_TRUE(reopen());
-  std::vector<store::Superblock> superblocks(3, store->get_superblock());
+  std::vector<store::Superblock> superblocks(2, store->get_superblock());
   superblocks[0].spill_zones = {{0, 16}};
   superblocks[1].required_features = store::kSpillZoneFeature;
-  superblocks[2].required_features = store::kVolumeExtentSizeFeature;
   write_request_count = 0;
   for (const store::Superblock& superblock : superblocks) {
     install_superblock(superblock);

@@ -96,7 +96,7 @@ TEST_F(TrimRangeTest, TrimsThatSplitARangeLeaveIndexSpaceForData) {
 }
 
 TEST_F(TrimRangeTest, RefusesRangeBeyondTheExtent) {
-  for (const uint32_t count : {kExtentBlocks, UINT32_MAX}) {
+  for (const uint32_t count : {kMaximumExtentBlocks, UINT32_MAX}) {
     EXPECT_EQ(trim_range(extent_, 1, count, 1).error().code, ErrorCode::invalid_argument);
   }
   EXPECT_TRUE(trim_range(extent_, 1, 0, 1));

@@ -54,6 +54,32 @@ TEST_F(MapStateTest, IndexesExtentsOfAPageThatReusesTheNumbersOfADeletedOne) {
   EXPECT_TRUE(changed.contains(kExtent));
 }
 
+TEST_F(MapStateTest, CountsAssignedBytesByTheExtentSizeOfEachVolume) {
+  const auto apply_change = [&](const KeyValue& change) {
+    ASSERT_TRUE(state.apply(change, Revision{6}));
+  };
+  apply_change(encode_record(kClusterKey, ClusterRecord{.extent_blocks = kGiB / kBlockSize}));
+  constexpr ExtentId kLarge{VolumeId{9}, 2 * kEntriesPerPage};
+  // As in a load, the page precedes the record of its volume.
+  apply_change(encode_record(make_page_key(kLarge), ExtentPage(2, entry)));
+  apply_change(encode_record(make_volume_key(kLarge.volume),
+                             VolumeRecord{.id = kLarge.volume, .extent_size_shift = 4}));
+  EXPECT_EQ(state.get_extent_size(kLarge.volume), 16 * kGiB);
+  EXPECT_EQ(state.get_assigned_bytes(DiskId{1}), 33 * kGiB);
+
+  const ExtentEntry moved = entry.start_transition({DiskId{2}, DiskId{3}, DiskId{4}}).cut_over();
+  apply_change(encode_record(make_page_key(kLarge), ExtentPage{entry, moved}));
+  EXPECT_EQ(state.get_assigned_bytes(DiskId{1}), 17 * kGiB);
+  EXPECT_EQ(state.get_assigned_bytes(DiskId{4}), 16 * kGiB);
+  EXPECT_EQ(state.get_assigned_bytes(), 33 * kGiB);
+
+  apply_change({make_volume_key(kLarge.volume)});
+  apply_change({make_page_key(kLarge)});
+  EXPECT_EQ(state.get_assigned_bytes(DiskId{1}), kGiB);
+  EXPECT_EQ(state.get_assigned_bytes(DiskId{4}), 0);
+  EXPECT_EQ(state.get_assigned_bytes(), kGiB);
+}
+
 TEST_F(MapStateTest, RefusesAPageWithTooManyEntriesOrAnImpossibleIndex) {
   const ExtentPage long_page(kEntriesPerPage + 1, entry);
   EXPECT_FALSE(state.apply(encode_record(make_page_key(kExtent), long_page), Revision{6}));

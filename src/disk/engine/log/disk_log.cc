@@ -176,7 +176,7 @@ bool DiskLog::can_log_block(BlockKey key, const Block& block) const {
   const auto has_same_version = [&](const Frame& frame) {
     return frame.block.version == block.version && frame.get_key() == key;
   };
-  return key.index < layout_.extent_blocks &&
+  return key.index < kMaximumExtentBlocks &&
          (block.data.empty() || block.data.size() == kBlockSize) &&
          block.version > metadata_.get_index().get_entry(key).version &&
          block.layer != kHeadLimit && writer_.can_store_layer(block.layer) &&
