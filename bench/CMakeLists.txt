@@ -12,6 +12,9 @@ add_executable(map_load EXCLUDE_FROM_ALL map/map_load.cc map/client_load.cc map/
                map/shard_load.cc)
 target_link_libraries(map_load evac_fake evac_client evac_etcd)
 
+add_executable(compare_tables EXCLUDE_FROM_ALL map/compare_tables.cc)
+target_link_libraries(compare_tables evac_fake evac_server)
+
 add_library(evac_fleet_model STATIC EXCLUDE_FROM_ALL fleet/disk_model.cc fleet/model_cluster.cc)
 target_link_libraries(evac_fleet_model PUBLIC evac_fake evac_simulation)
 

@@ -139,6 +139,15 @@ struct ExtentSummary {
   RetainedSummary retained;
 };
 
+/// The consecutive blocks, from a multiple of this count on, that share a RangeDigest: 64 MiB.
+inline constexpr uint32_t kDigestRangeBlocks = 1024;
+
+struct RangeDigest {
+  /// Like ExtentSummary::digest, without the floor.
+  uint64_t digest = 0;
+  bool has_corrupt_block = false;
+};
+
 /// An extent that has records of zero blocks, which a version floor can replace.
 struct TrimmedExtent {
   ExtentId extent;

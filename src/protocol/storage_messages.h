@@ -160,7 +160,7 @@ struct GetTableRequest {
     ReplicaStatus status;
     /// Independent of the limit.
     ExtentSummary summary;
-    /// In the order of their position on the disk.
+    /// In the order of their position on the disk; with `range_numbers`, within each range.
     std::vector<BlockInfo> blocks;
     /// The replica is unverified, and its disk's index was rebuilt from slot headers.
     bool is_salvaged = false;
@@ -186,6 +186,8 @@ struct GetTableRequest {
     bool is_version_unused = false;
     /// With `includes_retained`, those of the shard's view.
     VolumeLayers layers;
+    /// With `needs_range_digests`; see BlockCatalog::list_range_digests.
+    std::vector<RangeDigest> range_digests;
   };
 
   ReplicaHeader header;
@@ -200,11 +202,16 @@ struct GetTableRequest {
   bool accepts_ranges = false;
   /// A reserved version of a shared volume.
   Version queried_version;
-  /// `blocks` has every record of a block, in all layers. It overrides the other selections.
+  /// `blocks` has every record of a block, in all layers. It overrides the other selections, except
+  /// `range_numbers`.
   bool includes_retained = false;
   /// Lists only the blocks that were written above this boundary, which `has_boundary` then also
   /// covers.
   std::optional<Layer> base_limit;
+  bool needs_range_digests = false;
+  /// Unless it is empty, the table lists only the blocks of these digest ranges, which ascend. It
+  /// excludes `accepts_ranges`.
+  std::vector<uint32_t> range_numbers;
 };
 
 /// Starts or continues the synchronization of a replica from its peers. It answers within

@@ -1,7 +1,16 @@
 #include "protocol/table_set.h"
 
+#include <set>
+
 namespace evac {
 namespace {
+
+/// A comparison lists up to this fraction of an extent's written ranges, and otherwise all of them.
+constexpr size_t kListedRangeDivisor = 4;
+
+RangeDigest get_range_digest(const GetTableRequest::Response& table, uint32_t number) {
+  return number < table.range_digests.size() ? table.range_digests[number] : RangeDigest();
+}
 
 /// `index` is absent for a block without a promise.
 BallotState get_table_ballot_state(const GetTableRequest::Response& table,
@@ -204,10 +213,36 @@ Quorum TableSet::get_hole_quorum(const ExtentEntry& entry) const {
   return quorum;
 }
 
-bool TableSet::have_equal_digests() const {
-  return std::ranges::all_of(tables_, [&](const auto& table) {
-    return table.second.response.summary.digest == tables_.begin()->second.response.summary.digest;
-  });
+std::optional<GetTableRequest> TableSet::make_comparison_request(bool includes_retained) const {
+  GetTableRequest request{.block_count = kMaximumExtentBlocks, .includes_retained = includes_retained};
+  const Version floor = get_highest_floor();
+  size_t range_count = 0;
+  for (const auto& [disk, table] : tables_) {
+    // The floor and the retained records are in no range's digest.
+    const RetainedSummary& retained = table.response.summary.retained;
+    const bool has_equal_retained = retained.corrupt_block_count == 0 &&
+        retained.digest == tables_.begin()->second.response.summary.retained.digest;
+    if (table.response.summary.version_floor != floor || (includes_retained && !has_equal_retained)) return request;
+    range_count = std::max(range_count, table.response.range_digests.size());
+  }
+  std::set<uint32_t> numbers;
+  for (const uint32_t index : get_promised_indices()) numbers.insert(index / kDigestRangeBlocks);
+  size_t written_count = 0;
+  for (uint32_t number = 0; number < range_count; ++number) {
+    const uint64_t first_digest = get_range_digest(tables_.begin()->second.response, number).digest;
+    const bool is_disputed = std::ranges::any_of(tables_, [&](const auto& element) {
+      const RangeDigest range = get_range_digest(element.second.response, number);
+      return range.digest != first_digest || range.has_corrupt_block;
+    });
+    if (is_disputed) numbers.insert(number);
+    written_count += is_disputed || first_digest != 0 ? 1 : 0;
+  }
+  if (numbers.empty()) return std::nullopt;
+  // Only a whole table has all blocks in the order of the disk, which a long copy needs.
+  if (numbers.size() * kListedRangeDivisor <= written_count) {
+    request.range_numbers.assign(numbers.begin(), numbers.end());
+  }
+  return request;
 }
 
 }  // namespace evac

@@ -62,8 +62,10 @@ class TableSet {
   /// Returns the answers about the blocks that are neither written nor promised. They have version
   /// 0, because a version floor only replaces saved zeros.
   Quorum get_hole_quorum(const ExtentEntry& entry) const;
-  /// Compares only the heads.
-  bool have_equal_digests() const;
+  /// Returns the request for the blocks in which the replicas can differ, have a promise or are
+  /// corrupt, or nothing if there are none. Every other block has one version on all of them, and
+  /// with `includes_retained` the same records. Precondition: the tables have their range digests.
+  std::optional<GetTableRequest> make_comparison_request(bool includes_retained) const;
 
  private:
   /// Returns the generation that every member of `current` knew when it made its table. A write of

@@ -17,6 +17,9 @@ class BlockCatalog {
   /// Constant time.
   virtual ExtentSummary get_summary(ExtentId extent) const = 0;
   virtual Version get_version_floor(ExtentId extent) const = 0;
+  /// The ranges after the last element have no record. A corrupt block that a logged write has
+  /// replaced can still count.
+  virtual std::vector<RangeDigest> list_range_digests(ExtentId extent) const = 0;
   virtual BlockInfo get_block_info(ExtentId extent, uint32_t index) const = 0;
   /// True if the disk stores bytes for the block, which tells a corrupt block from a lost one.
   virtual bool has_slot(ExtentId extent, uint32_t index, Layer limit = kHeadLimit) const = 0;

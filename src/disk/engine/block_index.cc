@@ -361,6 +361,20 @@ ExtentSummary BlockIndex::get_summary(ExtentId extent) const {
           floor, layers_.get_summary(extent)};
 }
 
+std::vector<RangeDigest> BlockIndex::list_range_digests(ExtentId extent) const {
+  const ExtentIndex* entries = find_extent(extent);
+  if (entries == nullptr) return {};
+  const std::span digests = entries->get_range_digests();
+  std::vector<RangeDigest> ranges(digests.size());
+  for (size_t number = 0; number < ranges.size(); ++number) ranges[number].digest = digests[number];
+  if (const auto corrupt = corrupt_blocks_.find(extent); corrupt != corrupt_blocks_.end()) {
+    for (const uint32_t index : corrupt->second) {
+      ranges.at(index / kDigestRangeBlocks).has_corrupt_block = true;
+    }
+  }
+  return ranges;
+}
+
 BlockInfo BlockIndex::make_block_info(BlockKey key, IndexEntry entry) const {
   return describe_version(key.index, {.layer = layers_.get_head_layer(key),
                                       .entry = entry,

@@ -79,6 +79,7 @@ class BlockIndex {
   std::vector<ExtentId> list_corrupt_extents() const;
 
   ExtentSummary get_summary(ExtentId extent) const;
+  std::vector<RangeDigest> list_range_digests(ExtentId extent) const;
   BlockInfo get_block_info(BlockKey key) const;
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index, uint32_t count,
                                    bool includes_retained = false) const;

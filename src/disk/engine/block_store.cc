@@ -84,6 +84,9 @@ class DiskStore final : public BlockStore {
                                    uint32_t count) const override {
     return get_catalog().get_table(extent, first_index, count);
   }
+  std::vector<RangeDigest> list_range_digests(ExtentId extent) const override {
+    return get_catalog().list_range_digests(extent);
+  }
   RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const override {
     return get_catalog().get_range_table(extent, first_index, count);
   }

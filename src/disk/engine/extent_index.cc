@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/checksum.h"
+#include "protocol/block.h"
 
 namespace evac::store {
 namespace {
@@ -22,14 +23,6 @@ uint64_t get_slot_version_checkpoint_size(uint32_t index, Version version) {
   return 4 + get_varint_size(index) + get_version_size(version);
 }
 
-uint64_t hash_range(const TrimRange& range) {
-  uint64_t digest = 0;
-  for (uint32_t index = range.first_index; index < range.end_index; ++index) {
-    digest += hash_block(index, range.version);
-  }
-  return digest;
-}
-
 }  // namespace
 
 uint64_t hash_block(uint32_t index, Version version) {
@@ -42,6 +35,21 @@ uint64_t get_varint_size(uint64_t value) { return (std::bit_width(value | 1U) + 
 uint64_t get_entry_checkpoint_size(uint32_t index, IndexEntry entry) {
   if (entry.version == Version{}) return 0;
   return 1 + get_varint_size(index) + get_version_size(entry.version) + (entry.has_slot() ? 5 : 1);
+}
+
+void ExtentIndex::change_digests(uint32_t index, uint64_t difference) {
+  const uint32_t number = index / kDigestRangeBlocks;
+  if (number >= range_digests_.size()) range_digests_.resize(number + 1);
+  range_digests_[number] += difference;
+  digest_ += difference;
+}
+
+void ExtentIndex::change_digests(const TrimRange& range, bool is_added) {
+  if (range.version == Version{}) return;
+  for (uint32_t index = range.first_index; index < range.end_index; ++index) {
+    const uint64_t hash = hash_block(index, range.version);
+    change_digests(index, is_added ? hash : -hash);
+  }
 }
 
 IndexEntry ExtentIndex::get_entry(uint32_t index) const {
@@ -58,7 +66,7 @@ IndexEntry ExtentIndex::set_entry(uint32_t index, IndexEntry entry) {
   const auto group = find_or_add_group(index / EntryGroup::kSize);
   const IndexEntry previous = group->second.set_entry(index % EntryGroup::kSize, entry);
   if (group->second.is_empty()) groups_.erase(group);
-  digest_ += hash_block(index, entry.version) - hash_block(index, previous.version);
+  change_digests(index, hash_block(index, entry.version) - hash_block(index, previous.version));
   record_bytes_ +=
       get_entry_checkpoint_size(index, entry) - get_entry_checkpoint_size(index, previous);
   data_block_count_ += uint32_t{entry.has_data()} - uint32_t{previous.has_data()};
@@ -112,12 +120,13 @@ void ExtentIndex::replace_trim_ranges(TrimRange range) {
     add_part({range.end_index, replaced.back().end_index, replaced.back().version});
   }
 
-  digest_ += hash_range(range);
+  change_digests(range, true);
   for (const TrimRange& part : parts) record_bytes_ += get_range_checkpoint_size(part);
   for (const TrimRange& previous : replaced) {
     record_bytes_ -= get_range_checkpoint_size(previous);
-    digest_ -= hash_range({std::max(previous.first_index, range.first_index),
-                           std::min(previous.end_index, range.end_index), previous.version});
+    change_digests({std::max(previous.first_index, range.first_index),
+                    std::min(previous.end_index, range.end_index), previous.version},
+                   false);
   }
   const auto first = trim_ranges_.begin() + (replaced.data() - trim_ranges_.data());
   trim_ranges_.insert(trim_ranges_.erase(first, first + std::ssize(replaced)), parts.begin(),
@@ -130,7 +139,7 @@ void ExtentIndex::erase_trim_records(Version highest_version) {
   });
   std::erase_if(trim_ranges_, [&](const TrimRange& range) {
     if (range.version > highest_version) return false;
-    digest_ -= hash_range(range);
+    change_digests(range, false);
     record_bytes_ -= get_range_checkpoint_size(range);
     return true;
   });
@@ -178,7 +187,8 @@ bool ExtentIndex::add_data_group(uint32_t number, EntryGroup& group, uint32_t sl
       })) {
     return false;
   }
-  digest_ += digest;
+  static_assert(kDigestRangeBlocks % EntryGroup::kSize == 0);
+  change_digests(start, digest);
   record_bytes_ += size;
   data_block_count_ += std::popcount(group.get_written_bits());
   find_or_add_group(number)->second = std::move(group);

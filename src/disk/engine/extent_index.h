@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <span>
 #include <vector>
 
@@ -57,6 +58,10 @@ class ExtentIndex {
   bool add_data_group(uint32_t number, EntryGroup& group, uint32_t slot_count);
 
   uint64_t get_digest() const { return digest_; }
+  /// The parts of the digest for each kDigestRangeBlocks. Those of the further ranges are 0.
+  std::span<const uint64_t> get_range_digests() const {
+    return {range_digests_.data(), range_digests_.size()};
+  }
   uint32_t get_data_block_count() const { return data_block_count_; }
   /// A TrimRange counts as one record.
   uint32_t get_trim_record_count() const { return trim_entry_count_ + trim_ranges_.size(); }
@@ -93,12 +98,17 @@ class ExtentIndex {
   /// Like set_trim_range, but leaves the entries unchanged.
   void replace_trim_ranges(TrimRange range);
   void erase_slot_version(uint32_t index);
+  /// Adds `difference`, modulo 2^64, to the digests that cover the block at `index`.
+  void change_digests(uint32_t index, uint64_t difference);
+  /// Adds the blocks of `range` to the digests, or subtracts them.
+  void change_digests(const TrimRange& range, bool is_added);
 
   Groups groups_;
   /// Sorted and disjoint. Adjacent ones have different versions.
   std::vector<TrimRange> trim_ranges_;
   boost::container::flat_map<uint32_t, Version> slot_versions_;
   uint64_t digest_ = 0;
+  boost::container::small_vector<uint64_t, 1> range_digests_;
   uint64_t record_bytes_ = 0;
   uint32_t data_block_count_ = 0;
   uint32_t trim_entry_count_ = 0;

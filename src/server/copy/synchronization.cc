@@ -61,11 +61,12 @@ Task<Result<void>> Synchronization::copy_from_peers() {
   EVAC_CO_TRY(context_.disk.store->reserve_space(extent, 0, copier_.get_space_class()));
   if (context_.get_extent_blocks() > kSmallExtentBlocks) {
     EVAC_CO_TRY(co_await collector_.collect_summaries());
-    if (collector_.has_matching_digests()) {
-      co_return co_await copier_.wait_for_layers(tables_.get_layers_revision());
-    }
+    EVAC_CO_TRY(co_await copier_.wait_for_layers(tables_.get_layers_revision()));
+    if (collector_.has_matching_digests()) co_return {};
+    EVAC_CO_TRY(co_await collector_.collect_differences());
+  } else {
+    EVAC_CO_TRY(co_await collector_.collect_whole_tables());
   }
-  EVAC_CO_TRY(co_await collector_.collect_whole_tables());
   EVAC_CO_TRY(co_await copier_.wait_for_layers(tables_.get_layers_revision()));
   EVAC_CO_TRY(co_await revert_disproved_blocks(context_, tables_));
   EVAC_CO_TRY(co_await copy_missing_blocks(false));

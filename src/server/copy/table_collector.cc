@@ -34,17 +34,27 @@ Task<Result<void>> TableCollector::collect_whole_tables() {
     }
     permit_holder.spawn(hold_permit(co_await target.acquire_table_turn(), kTableStragglerTimeout));
   }
-  co_return co_await collect_tables(context_.get_extent_blocks());
+  co_return co_await collect_tables(
+      {.block_count = context_.get_extent_blocks(), .includes_retained = true});
 }
 
-Task<Result<void>> TableCollector::collect_tables(uint32_t block_count) {
+Task<Result<void>> TableCollector::collect_differences() {
+  const std::optional<GetTableRequest> request = tables_.make_comparison_request(true);
+  if (request && !request->range_numbers.empty()) {
+    const Version floor = tables_.get_highest_floor();
+    EVAC_CO_TRY(co_await collect_tables(*request));
+    // A higher floor would outrank the blocks that the omitted ranges have received meanwhile.
+    if (tables_.get_highest_floor() == floor) co_return {};
+  }
+  co_return co_await collect_whole_tables();
+}
+
+Task<Result<void>> TableCollector::collect_tables(GetTableRequest request) {
   Replica& replica = context_.replica;
   const ExtentEntry& entry = context_.observed.entry;
   tables_ = {};
   ReplicaRound round(context_.shard.directory, replica.extent, context_.observed);
-  const GetTableRequest request{.block_count = block_count,
-                                .peer_start_revision = replica.get_peer_start_revision(),
-                                .includes_retained = block_count > 0};
+  request.peer_start_revision = replica.get_peer_start_revision();
   tables_.request_tables(round, entry.get_members(), request);
   while (!round.get_pending_disks().empty() && !round.get_redirect()) {
     const bool can_proceed = !waits_for_stragglers_ && has_sufficient_tables();
@@ -69,7 +79,7 @@ Task<Result<void>> TableCollector::collect_tables(uint32_t block_count) {
   const DiskList awaited_disks =
       tables_.get_quorum(entry).list_awaited_members(context_.make_presence_lookup());
   if (awaited_disks.empty()) co_return std::unexpected(round.describe_failure());
-  if (context_.disk.restore_verification(replica)) co_return co_await collect_tables(block_count);
+  if (context_.disk.restore_verification(replica)) co_return co_await collect_tables(request);
   co_return make_error(ErrorCode::unavailable, "extent={} waits for the server of offline {}",
                        replica.extent, fmt::join(awaited_disks, " or "));
 }

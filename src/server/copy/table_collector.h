@@ -14,9 +14,11 @@ class TableCollector {
   TableCollector(const SynchronizationContext& context, bool waits_for_stragglers)
       : context_(context), waits_for_stragglers_(waits_for_stragglers) {}
 
-  /// Both fail unless the responses suffice for a synchronization, and include the local one.
-  Task<Result<void>> collect_summaries() { return collect_tables(0); }
+  /// All three fail unless the responses suffice for a synchronization, and include the local one.
+  Task<Result<void>> collect_summaries() { return collect_tables({.needs_range_digests = true}); }
   Task<Result<void>> collect_whole_tables();
+  /// Follows collect_summaries. The tables can omit the ranges in which those were equal.
+  Task<Result<void>> collect_differences();
 
   /// True if the members whose versions equal the local ones are sufficient by themselves.
   bool has_matching_digests() const;
@@ -28,7 +30,7 @@ class TableCollector {
   TableSet& get_tables() { return tables_; }
 
  private:
-  Task<Result<void>> collect_tables(uint32_t block_count);
+  Task<Result<void>> collect_tables(GetTableRequest request);
   bool has_sufficient_tables() const;
   bool can_relay_table(DiskId disk) const;
   Task<void> relay_table_requests(GetTableRequest request);

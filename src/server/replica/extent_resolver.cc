@@ -15,23 +15,25 @@ Task<Result<std::vector<uint32_t>>> find_undecided_blocks(const RequestTarget& t
   const ExtentEntry& entry = observed.entry;
   TableSet tables;
   const auto has_final_holes = [&] { return tables.get_hole_quorum(entry).is_final(Version{}); };
-  for (const uint32_t block_count : {0U, kMaximumExtentBlocks}) {
+  const auto collect_tables = [&](GetTableRequest request) -> Task<Result<void>> {
     // A member that has missed a restart would accept the ballots whose promises that has erased.
-    const Revision start_revision = tables.get_quorum(entry).get_peer_start_revision();
+    request.peer_start_revision = tables.get_quorum(entry).get_peer_start_revision();
     tables = {};
     ReplicaRound round(shard.directory, target.extent, observed,
                        shard.view.get_generation(target.extent.volume));
-    tables.request_tables(round, entry.get_members(),
-                          {.block_count = block_count, .peer_start_revision = start_revision});
+    tables.request_tables(round, entry.get_members(), request);
     co_await round.wait_for_responses();
-    if (!tables.get_quorum(entry).has_lowest_read_floor()) {
-      co_return make_error(ErrorCode::unavailable, "cannot compare the members of {}",
-                           round.describe_failure().message);
-    }
-    if (has_final_holes() && tables.have_equal_digests() && tables.get_promised_indices().empty()) {
-      co_return {};
-    }
-  }
+    if (tables.get_quorum(entry).has_lowest_read_floor()) co_return {};
+    co_return make_error(ErrorCode::unavailable, "cannot compare the members of {}",
+                         round.describe_failure().message);
+  };
+  EVAC_CO_TRY(co_await collect_tables({.needs_range_digests = true}));
+  // Equal blocks are final only if holes are.
+  const std::optional<GetTableRequest> comparison =
+      has_final_holes() ? tables.make_comparison_request(false)
+                        : GetTableRequest{.block_count = kMaximumExtentBlocks};
+  if (!comparison) co_return {};
+  EVAC_CO_TRY(co_await collect_tables(*comparison));
   if (!has_final_holes()) {
     co_return make_error(ErrorCode::unavailable,
                          "the members of extent={} are synchronizing, completing a fenced write, "

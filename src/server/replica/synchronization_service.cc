@@ -16,6 +16,19 @@ Result<void> validate_priority(IoPriority priority) {
                     std::to_underlying(priority));
 }
 
+Result<void> validate_range_numbers(const GetTableRequest& request) {
+  const std::vector<uint32_t>& numbers = request.range_numbers;
+  if (numbers.empty() ||
+      (!request.accepts_ranges &&
+       std::ranges::adjacent_find(numbers, std::greater_equal()) == numbers.end() &&
+       numbers.back() < kMaximumExtentBlocks / kDigestRangeBlocks)) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "range_numbers must ascend, be below {} and exclude accepts_ranges",
+                    kMaximumExtentBlocks / kDigestRangeBlocks);
+}
+
 }  // namespace
 
 void SynchronizationService::add_methods(RpcServer& server, DiskRequestRunner& disk_requests) {
@@ -43,6 +56,7 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   const RequestTarget target =
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
   EVAC_CO_TRY(validate_index(shard_.view, target.extent, request.first_index));
+  EVAC_CO_TRY(validate_range_numbers(request));
   if (!target.is_stale()) {
     Replica& replica = *target.replica;
     replica.raise_peer_start_revision(request.peer_start_revision);
@@ -79,6 +93,7 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   response.promised_indices = list_promised_indices(*target.disk, *target.replica);
   response.is_version_unused =
       target.replica->version_reservation.is_unused(request.queried_version);
+  if (request.needs_range_digests) response.range_digests = store.list_range_digests(target.extent);
   if (request.block_count > 0) {
     const uint32_t block_count =
         std::min(request.block_count, kMaximumExtentBlocks - request.first_index);

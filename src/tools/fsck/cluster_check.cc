@@ -19,7 +19,7 @@ constexpr Duration kSettleTime = 500ms;
 constexpr int kMaximumRewriteCount = 6;
 /// Enough to keep nearly every disk busy, although extents are checked in the order of the map.
 constexpr size_t kConcurrentExtentsPerDisk = 4;
-/// Bounds the memory for the version tables of the extents in progress, to about 2 GiB.
+/// Bounds the memory for the whole version tables of the extents in progress, to about 2 GiB.
 constexpr size_t kMaximumConcurrentBlocks = 1U << 24U;
 constexpr size_t kMinimumConcurrency = 16;
 constexpr size_t kMaximumConcurrency = 16384;
@@ -45,9 +45,13 @@ class ClusterChecker {
       report_.min_copies = 0;
     }
     cluster_ = listing.cluster;
-    concurrency_ = std::clamp(std::min(kConcurrentExtentsPerDisk * disks.size(),
-                                       kMaximumConcurrentBlocks / cluster_.extent_blocks),
-                              kMinimumConcurrency, kMaximumConcurrency);
+    concurrency_ = std::clamp(kConcurrentExtentsPerDisk * disks.size(), kMinimumConcurrency,
+                              kMaximumConcurrency);
+    uint32_t extent_blocks = cluster_.extent_blocks;
+    for (const VolumeRecord& volume : listing.volumes) {
+      extent_blocks = std::max(extent_blocks, cluster_.get_extent_blocks(volume));
+    }
+    table_permits_.set_capacity(kMaximumConcurrentBlocks / extent_blocks);
     EVAC_CO_TRY(co_await check_volumes(listing));
     EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
       return find_leaked_extents(disks[index].record);
@@ -146,10 +150,10 @@ class ClusterChecker {
                          kMaximumAttempts);
   }
 
-  Task<TableSet> collect_tables(ReplicaRound& round, DiskList disks) const {
+  static Task<TableSet> collect_tables(ReplicaRound& round, DiskList disks,
+                                       GetTableRequest request) {
     TableSet tables;
-    tables.request_tables(round, disks,
-                          {.block_count = kMaximumExtentBlocks, .includes_retained = true});
+    tables.request_tables(round, disks, request);
     // Waits for all, even after a redirect, because the callbacks refer to `tables`.
     while (!round.get_pending_disks().empty()) co_await round.wait_for_progress();
     co_return tables;
@@ -201,7 +205,8 @@ class ClusterChecker {
                                                const ObservedEntry& observed) {
     Damage damage;
     ReplicaRound round(directory_, extent, observed);
-    const TableSet before = co_await collect_tables(round, observed.entry.get_members());
+    TableSet before =
+        co_await collect_tables(round, observed.entry.get_members(), {.needs_range_digests = true});
     DiskList disks;
     for (const auto& [disk, table] : before.get_tables()) {
       disks.push_back(disk);
@@ -215,19 +220,29 @@ class ClusterChecker {
     }
     co_await round.wait_for_responses();
 
+    // The digests precede the reads, and so do not show the damage.
+    const std::optional<GetTableRequest> comparison =
+        damage.empty()
+            ? before.make_comparison_request(true)
+            : GetTableRequest{.block_count = kMaximumExtentBlocks, .includes_retained = true};
+    Semaphore::Permit permit;
+    if (comparison && !round.get_redirect()) {
+      if (comparison->range_numbers.empty()) permit = co_await table_permits_.acquire();
+      before = co_await collect_tables(round, disks, *comparison);
+    }
     TableSet after = before;
     size_t completed_count = 0;
-    if (!round.get_redirect() && count_incomplete_blocks(before, after) > 0) {
+    if (comparison && !round.get_redirect() && count_incomplete_blocks(before, after) > 0) {
       co_await sleep_for(kSettleTime);
-      after = co_await collect_tables(round, disks);
+      after = co_await collect_tables(round, disks, *comparison);
       completed_count = count_incomplete_blocks(before, after);
     }
-    if (completed_count > 0) {
+    if (comparison && completed_count > 0) {
       for (const DiskId disk : observed.entry.get_write_set()) {
         round.send(disk, SynchronizeRequest{.priority = IoPriority::repair}, [](const auto&) {});
       }
       co_await round.wait_for_responses();
-      after = co_await collect_tables(round, disks);
+      after = co_await collect_tables(round, disks, *comparison);
     }
     if (round.get_redirect()) co_return round.get_redirect()->map_revision;
 
@@ -262,8 +277,12 @@ class ClusterChecker {
                       "confirmed it; see `evac disk accept-salvage`",
                       volume.name, extent.index, disk));
     }
+    uint64_t block_count = 0;
+    for (const auto& [disk, table] : before.get_tables()) {
+      block_count = std::max(block_count, table.response.summary.count_stored_blocks());
+    }
+    report_.blocks_checked += block_count;
     for (const VersionAddress address : list_addresses(before, after)) {
-      ++report_.blocks_checked;
       const Version version = get_expected_version(before, address);
       const size_t copy_count = count_copies(after, damage, address, version);
       min_copies = std::min(min_copies, copy_count);
@@ -343,6 +362,7 @@ class ClusterChecker {
   DiskDirectory directory_;
   ClusterRecord cluster_;
   size_t concurrency_ = 0;
+  Semaphore table_permits_{1};
   size_t error_count_ = 0;
   boost::unordered_flat_set<std::pair<DiskId, ExtentId>> recorded_;
   ClusterCheckReport report_{.min_copies = kReplicaCount};

@@ -8,7 +8,7 @@
 namespace evac {
 
 struct ClusterCheckReport {
-  /// Written blocks, each counted once however many copies were read.
+  /// The blocks with data on the fullest replica of each extent.
   uint64_t blocks_checked = 0;
   uint32_t min_copies = 0;
   /// Blocks of interrupted writes that had reached two replicas and were copied to the third.

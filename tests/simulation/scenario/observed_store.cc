@@ -53,6 +53,9 @@ class ObservedStore final : public BlockStore {
                                    uint32_t count) const override {
     return inner_->get_table(extent, first_index, count);
   }
+  std::vector<RangeDigest> list_range_digests(ExtentId extent) const override {
+    return inner_->list_range_digests(extent);
+  }
   RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const override {
     return inner_->get_range_table(extent, first_index, count);
   }

@@ -103,6 +103,31 @@ TEST_F(TrimRangeTest, RefusesRangeBeyondTheExtent) {
   EXPECT_TRUE(store->list_extents().empty());
 }
 
+TEST(TrimRangeIndexTest, KeepsTheDigestOfEachRangeEqualToThatOfItsTable) {
+  constexpr uint32_t kRangeCount = 4;
+  const ExtentId extent = make_extent(0);
+  Random random(1);
+  store::BlockIndex index;
+  for (uint64_t step = 1; step <= 200; ++step) {
+    const auto first = static_cast<uint32_t>(random.draw_below(2 * kDigestRangeBlocks));
+    if (step % 50 == 0) {
+      index.raise_floor(extent, {0, step - 20});
+    } else if (random.draw_bool(0.7)) {
+      index.set_entry({extent, first}, {{0, step}, 1});
+    } else {
+      const uint32_t end = first + 1 + random.draw_below(2 * kDigestRangeBlocks);
+      index.set_trim_range(extent, {first, end, {0, step}});
+    }
+    std::vector<RangeDigest> ranges = index.list_range_digests(extent);
+    ranges.resize(kRangeCount);
+    for (const BlockInfo& block : index.get_table(extent, 0, kMaximumExtentBlocks)) {
+      ranges[block.index / kDigestRangeBlocks].digest -=
+          store::hash_block(block.index, block.version);
+    }
+    for (const RangeDigest& range : ranges) ASSERT_EQ(range.digest, 0) << "step=" << step;
+  }
+}
+
 TEST(TrimRangeIndexTest, MatchesIndexOfSingleRecordsAlsoAfterACheckpoint) {
   const store::Layout layout({.size_bytes = 8 * kMiB, .extent_blocks = 256});
   const ExtentId extent = make_extent(0);

@@ -198,6 +198,9 @@ class CrashRun {
       used_bytes += store.get_summary(other).data_block_count * kBlockSize;
     EXPECT_EQ(store.get_usage().used_bytes, used_bytes);
     EXPECT_EQ(store.get_summary(extent).digest, expected.digest);
+    uint64_t range_sum = store::hash_block(UINT32_MAX, expected.version_floor);
+    for (const RangeDigest& range : store.list_range_digests(extent)) range_sum += range.digest;
+    EXPECT_EQ(range_sum, expected.digest);
     EXPECT_EQ(store.get_summary(extent).data_block_count, expected.data_block_count);
     for (uint32_t index = 0; index < kBlockCount; ++index) {
       const BlockInfo block = store.get_block_info(extent, index);

@@ -53,5 +53,39 @@ TEST_F(TableSetTest, DisprovesASalvagedVersionBelowAnEqualHead) {
   EXPECT_EQ(tables.get_quorum(entry, 0, Layer{7}).get_highest_version(), saved.version);
 }
 
+/// Returns the comparison of two replicas with 16 written ranges, of which `change` alters one.
+std::optional<GetTableRequest> compare_replicas(const auto& change) {
+  GetTableRequest::Response response{.range_digests = std::vector<RangeDigest>(16, {7})};
+  TableSet tables;
+  tables.add_table(DiskId{1}, response);
+  change(response);
+  tables.add_table(DiskId{2}, response);
+  return tables.make_comparison_request(true);
+}
+
+TEST(TableComparisonTest, RequestsNothingIfAllRangesAreEqual) {
+  EXPECT_FALSE(compare_replicas([](auto& response) { response.range_digests.emplace_back(); }));
+}
+
+TEST(TableComparisonTest, RequestsDifferingCorruptAndPromisedRanges) {
+  const auto request = compare_replicas([](auto& response) {
+    response.range_digests[2].digest = 8;
+    response.range_digests[4].has_corrupt_block = true;
+    response.promised_indices = {6 * kDigestRangeBlocks + 1};
+    response.range_digests.push_back({9});
+  });
+  EXPECT_EQ(request.value().range_numbers, (std::vector<uint32_t>{2, 4, 6, 16}));
+}
+
+TEST(TableComparisonTest, RequestsWholeTablesIfTheFloorRetainedRecordsOrManyRangesDiffer) {
+  for (const std::optional<GetTableRequest>& request :
+       {compare_replicas([](auto& response) { response.summary.version_floor = {1, 1}; }),
+        compare_replicas([](auto& response) { response.summary.retained.digest = 1; }),
+        compare_replicas([](auto& response) { response.range_digests.resize(11); })}) {
+    EXPECT_EQ(request.value().block_count, kMaximumExtentBlocks);
+    EXPECT_TRUE(request.value().range_numbers.empty());
+  }
+}
+
 }  // namespace
 }  // namespace evac::table_set_test

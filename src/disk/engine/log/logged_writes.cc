@@ -1,6 +1,15 @@
 #include "disk/engine/log/logged_writes.h"
 
 namespace evac::store {
+namespace {
+
+/// Returns what a digest gains when `version` replaces `stored` in an extent with `floor`.
+uint64_t compute_digest_change(const BlockInfo& stored, Version floor, Version version) {
+  return hash_block(stored.index, version) -
+         (is_hole(stored, floor) ? 0 : hash_block(stored.index, stored.version));
+}
+
+}  // namespace
 
 Frame* LoggedWrites::find_frame(uint64_t number) {
   return number >= first_number_ ? &frames_.at(number - first_number_) : nullptr;
@@ -180,15 +189,24 @@ ExtentSummary LoggedWrites::get_summary(ExtentId extent) const {
   ExtentSummary summary = index_.get_summary(extent);
   for (const Frame* frame : list_visible_frames(extent)) {
     const BlockInfo stored = index_.get_block_info(frame->get_key());
-    const bool has_record = !is_hole(stored, summary.version_floor);
-    summary.digest += hash_block(stored.index, frame->block.version) -
-                      (has_record ? hash_block(stored.index, stored.version) : 0);
+    summary.digest += compute_digest_change(stored, summary.version_floor, frame->block.version);
     if (!frame->block.data.empty()) ++summary.data_block_count;
     if (stored.state != BlockState::zero) --summary.data_block_count;
     if (stored.state == BlockState::corrupt) --summary.corrupt_block_count;
   }
   count_logged_versions(summary.retained, extent);
   return summary;
+}
+
+std::vector<RangeDigest> LoggedWrites::list_range_digests(ExtentId extent) const {
+  std::vector<RangeDigest> ranges = index_.list_range_digests(extent);
+  for (const Frame* frame : list_visible_frames(extent)) {
+    const size_t number = frame->block.index / kDigestRangeBlocks;
+    ranges.resize(std::max(ranges.size(), number + 1));
+    ranges[number].digest += compute_digest_change(index_.get_block_info(frame->get_key()),
+                                                   index_.get_floor(extent), frame->block.version);
+  }
+  return ranges;
 }
 
 BlockInfo LoggedWrites::get_block_info(BlockKey key) const {

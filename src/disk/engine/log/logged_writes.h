@@ -73,6 +73,7 @@ class LoggedWrites {
   ExtentSummary get_summary(ExtentId extent) const;
   BlockInfo get_block_info(BlockKey key) const;
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
+  std::vector<RangeDigest> list_range_digests(ExtentId extent) const;
   RangeTable get_range_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
   /// `index_state` is any value that changes with each commit.
   uint64_t get_data_block_count(uint64_t index_state) const;
