@@ -60,7 +60,7 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
     stored_values_[change.key] = *change.value;
   }
   if (is_copied) changes_.copied_keys.insert(change.key);
-  changes_.affects_all_shards |= is_copied || change.key.starts_with(kVolumePrefix);
+  changes_.affects_all_shards |= is_copied;
   return {};
 }
 
@@ -107,21 +107,36 @@ void MapState::store_disk(DiskRecord record) {
 
 Result<void> MapState::apply_volume(VolumeId id, const KeyValue& change, Revision revision) {
   changes_.volumes.insert(id);
-  Generation previous_generation = Generation::none;
+  if (load_revision_ != Revision::none) unlogged_volumes_.push_back(id);
+  Revision name_revision = Revision::none;
   if (const VolumeRecord* previous = find_volume(id)) {
-    previous_generation = previous->generation;
+    name_revision = previous->name_revision;
     if (previous->holds_name()) volume_ids_.erase(previous->name);
-    volumes_by_revision_.erase({make_condition(change.key).revision, id});
     volumes_by_creation_.erase({previous->creation_id, id});
     volumes_.erase(id);
   }
-  if (!change.value) return {};
+  if (!change.value) {
+    set_rename_revision(id, Revision::none);
+    return {};
+  }
   const VolumeRecord& record = volumes_[id] = EVAC_TRY(decode_record<VolumeRecord>(*change.value));
   if (record.holds_name()) volume_ids_[record.name] = id;
   if (record.creation_id != Uuid()) volumes_by_creation_.emplace(record.creation_id, id);
-  if (record.generation != Generation::none) volumes_by_revision_[{revision, id}] = &record;
-  changes_.affects_all_shards |= record.generation != previous_generation;
+  if (record.name_revision != name_revision) {
+    // A former member checks the name before it redirects a client.
+    set_rename_revision(id, revision);
+    changes_.affects_all_shards = true;
+  }
   return {};
+}
+
+void MapState::set_rename_revision(VolumeId volume, Revision revision) {
+  renamed_volumes_.erase({std::exchange(rename_revisions_[volume], revision), volume});
+  if (revision == Revision::none) {
+    rename_revisions_.erase(volume);
+  } else {
+    renamed_volumes_.emplace(revision, volume);
+  }
 }
 
 uint64_t MapState::get_unit_count(VolumeId volume) const {
@@ -129,19 +144,47 @@ uint64_t MapState::get_unit_count(VolumeId volume) const {
   return record != nullptr ? std::rotl(uint64_t{1}, record->extent_size_shift) : 1;
 }
 
-void MapState::change_unit_counts(VolumeId volume, uint64_t difference) {
+void MapState::visit_members(VolumeId volume, auto visit) const {
   // A rebuild writes, and a purge deletes, the pages of a volume in any order.
   uint32_t remaining_count = get_extent_count(volume);
-  unit_count_ += difference * remaining_count;
   for (ExtentId start{volume, 0}; remaining_count > 0; start.index += kEntriesPerPage) {
-    const Page* page = pages_.find_slot(start);
-    if (page == nullptr) continue;
-    for (uint32_t index = 0; index < page->entries->get_entry_count(); ++index, --remaining_count) {
-      for (const DiskId disk : page->entries->find_entry(index)->get_members()) {
-        disk_indexes_[disk].unit_count += difference;
-      }
+    if (const Page* page = pages_.find_slot(start)) {
+      page->entries->visit_members(visit);
+      remaining_count -= page->entries->get_entry_count();
     }
   }
+}
+
+void MapState::change_unit_counts(VolumeId volume, uint64_t difference) {
+  unit_count_ += difference * get_extent_count(volume);
+  visit_members(volume, [&](DiskId disk) { disk_indexes_[disk].unit_count += difference; });
+}
+
+DiskBitset MapState::collect_members(VolumeId volume) const {
+  DiskBitset members;
+  visit_members(volume, [&](DiskId disk) { members.insert_disk(disk); });
+  return members;
+}
+
+void MapState::collect_changed_volumes(std::span<const DiskId> disks, Revision revision,
+                                       VolumeSet& volumes) const {
+  const auto add_volume = [&](VolumeId volume) {
+    volumes.insert(volume);
+    return true;
+  };
+  if (revision >= load_revision_ && volume_log_.visit_changes(disks, revision, add_volume)) return;
+  for (const DiskId disk : disks) {
+    for (const ExtentId extent : get_disk_extents(disk)) volumes.insert(extent.volume);
+  }
+}
+
+bool MapState::has_changed_volumes(std::span<const DiskId> disks, Revision revision) const {
+  bool has_change = !list_renamed_volumes(revision).empty();
+  const auto record_change = [&](VolumeId /*volume*/) {
+    has_change = true;
+    return false;
+  };
+  return !volume_log_.visit_changes(disks, revision, record_change) || has_change;
 }
 
 Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
@@ -232,6 +275,11 @@ void MapState::advance_revision(Revision revision) {
     pages_.shrink_to_fit();
   }
   revision_ = revision;
+  for (const VolumeId id : std::exchange(unlogged_volumes_, {})) {
+    DiskBitset members = collect_members(id);
+    changes_.volume_members.insert_disks(members);
+    volume_log_.add_change(revision, id, std::move(members));
+  }
 }
 
 Transaction::Condition MapState::make_condition(std::string_view key) const {

@@ -12,10 +12,12 @@
 #include "map/maintenance.h"
 #include "map/packed_page.h"
 #include "map/page_table.h"
+#include "map/volume_change_log.h"
 
 namespace evac {
 
 using ExtentSet = boost::unordered_flat_set<ExtentId>;
+using VolumeSet = boost::unordered_flat_set<VolumeId>;
 
 /// The decoded map at one revision, with the indexes that a controller needs. Pointers and
 /// references into it are valid until the next change.
@@ -33,6 +35,8 @@ class MapState {
     std::set<std::string> copied_keys;
     /// Disks that are, or were, members of a changed extent.
     boost::unordered_flat_set<DiskId> disk_extents;
+    /// The members of `volumes`.
+    DiskBitset volume_members;
     bool affects_all_shards = false;
     bool has_maintenance_changed = false;
   };
@@ -92,12 +96,20 @@ class MapState {
         volumes_by_creation_.lower_bound({creation_id, VolumeId::none}),
         volumes_by_creation_.upper_bound({creation_id, VolumeId{UINT64_MAX}}));
   }
-  /// Returns the volumes that have a generation and changed after `revision`.
-  auto list_attached_volumes(Revision revision) const {
-    return std::ranges::subrange(volumes_by_revision_.upper_bound({revision, VolumeId{UINT64_MAX}}),
-                                 volumes_by_revision_.end()) |
+  /// Returns the volumes that were renamed, deleted or restored after `revision`, and some that
+  /// were before.
+  auto list_renamed_volumes(Revision revision) const {
+    return std::ranges::subrange(renamed_volumes_.upper_bound({revision, VolumeId{UINT64_MAX}}),
+                                 renamed_volumes_.end()) |
            std::views::values;
   }
+  /// Returns the disks that hold an extent of `volume`.
+  DiskBitset collect_members(VolumeId volume) const;
+  /// Adds the volumes with an extent on any of `disks` that changed after `revision`, and possibly
+  /// others.
+  void collect_changed_volumes(std::span<const DiskId> disks, Revision revision,
+                               VolumeSet& volumes) const;
+  bool has_changed_volumes(std::span<const DiskId> disks, Revision revision) const;
 
   /// Returns the entries of the page that holds `extent`; none if it does not exist.
   ExtentPage decode_page(ExtentId extent) const;
@@ -166,6 +178,10 @@ class MapState {
   Result<void> apply_record(const KeyValue& change);
   /// Returns the extent size of `volume` as a multiple of the cluster's.
   uint64_t get_unit_count(VolumeId volume) const;
+  /// Calls `visit(disk)` for each member of each extent of `volume`.
+  void visit_members(VolumeId volume, auto visit) const;
+  /// Revision::none erases the volume from `renamed_volumes_`.
+  void set_rename_revision(VolumeId volume, Revision revision);
   /// Adds `difference`, modulo 2^64, to the unit count of each extent of `volume`.
   void change_unit_counts(VolumeId volume, uint64_t difference);
   void index_entry(uint32_t number, uint64_t unit_count, const ExtentEntry* before,
@@ -196,7 +212,12 @@ class MapState {
   std::set<std::pair<std::string, DiskId>> disks_by_server_;
   std::map<VolumeId, VolumeRecord> volumes_;
   std::map<std::string, VolumeId> volume_ids_;
-  std::map<std::pair<Revision, VolumeId>, const VolumeRecord*> volumes_by_revision_;
+  /// By the revision of the latest change of the name, which `rename_revisions_` has too.
+  std::set<std::pair<Revision, VolumeId>> renamed_volumes_;
+  boost::unordered_flat_map<VolumeId, Revision> rename_revisions_;
+  VolumeChangeLog volume_log_;
+  /// Those that advance_revision has yet to add to the log.
+  std::vector<VolumeId> unlogged_volumes_;
   std::set<std::pair<Uuid, VolumeId>> volumes_by_creation_;
 
   PageTable<Page> pages_;

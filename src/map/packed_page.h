@@ -39,6 +39,16 @@ class PackedPage {
 
   /// Precondition of the following: `index` is below the entry count.
   ReplicaSet get_current_set(uint32_t index) const;
+  /// Calls `visit(disk)` for each member of each entry.
+  void visit_members(auto visit) const {
+    for (uint32_t index = 0; index < entry_count_; ++index) {
+      if (is_plain(index)) {
+        for (const DiskId disk : get_current_set(index)) visit(disk);
+      } else {
+        for (const DiskId disk : find_entry(index)->get_members()) visit(disk);
+      }
+    }
+  }
   /// If true, the entry is not moving, and `current` are all of its members.
   bool is_plain(uint32_t index) const { return (words_[index] & kEncodedBit) == 0; }
   /// True if both pages have an entry at `index`, and the entries are equal. Decodes nothing.

@@ -47,6 +47,9 @@ struct VolumeRecord {
   static constexpr size_t kPositionalFieldCount = 7;
 
   bool holds_name() const { return state <= VolumeState::ready; }
+  /// Empty for a deleted volume. No certificate lists the empty name, so one for a reused name
+  /// cannot reach that volume.
+  std::string get_served_name() const { return holds_name() ? name : ""; }
   bool has_owner() const { return !owner.empty(); }
   /// Of an ordinary volume: false while a write of a lower generation than `generation` may be on
   /// only some replicas.

@@ -217,7 +217,8 @@ struct RecordUpdate {
   /// The timeline of the update's revision.
   Uuid timeline;
   uint32_t disk_group_count = 1;
-  /// The changed records, and those of the volumes of the update's extents.
+  /// The changed records that the shard's disks store, and those of the volumes of the update's
+  /// extents.
   std::vector<RecordCopy> records;
   /// See DiskGrouping.
   bool has_shuffled_groups = false;
@@ -241,10 +242,11 @@ struct HeartbeatRequest {
 
     Revision revision = Revision::none;
     std::vector<ExtentUpdate> extents;
+    /// In place of the volume records, if `copies` is absent.
     std::vector<VolumeGeneration> generations;
     std::vector<DiskInstruction> disks;
     Settings settings;
-    /// The volumes of `extents`, for authorization.
+    /// Likewise, and those of all volumes whose names have changed.
     std::vector<VolumeName> volume_names;
     /// Absent until the map has a timeline.
     std::optional<RecordUpdate> copies;

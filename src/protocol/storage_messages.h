@@ -188,6 +188,9 @@ struct GetTableRequest {
     VolumeLayers layers;
     /// With `needs_range_digests`; see BlockCatalog::list_range_digests.
     std::vector<RangeDigest> range_digests;
+    /// With `needs_volume_record` and a newer entry: the encoded record in the shard's view, if
+    /// any.
+    std::string volume_record;
   };
 
   ReplicaHeader header;
@@ -212,6 +215,7 @@ struct GetTableRequest {
   /// Unless it is empty, the table lists only the blocks of these digest ranges, which ascend. It
   /// excludes `accepts_ranges`.
   std::vector<uint32_t> range_numbers;
+  bool needs_volume_record = false;
 };
 
 /// Starts or continues the synchronization of a replica from its peers. It answers within

@@ -60,23 +60,43 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
   for (const RecordCopy& copy : update.copies->records) {
     if (!copy.key.starts_with(kVolumePrefix)) continue;
     if (const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value)) {
-      const SessionState& sessions = volume->sessions;
-      const bool is_activated = sessions.activation && !sessions.writer;
-      ownerships_[volume->id] = {volume->is_shared, volume->generation, volume->owner,
-                                 volume->fences.owners,
-                                 is_activated ? sessions.activation->client : ""};
+      adopt_volume(*volume, copy.value);
+      generations_[volume->id].recorded = volume->generation;
       if (volume->layers != get_layers(volume->id)) {
         layers_->set_layers(volume->id, volume->layers);
         layers_revisions_[volume->id] = copy.revision;
       }
-      volume_sizes_[volume->id] = {volume->size_bytes, volume->is_layout_unknown
-                                                           ? kMaximumExtentBlocks
-                                                           : cluster_.get_extent_blocks(*volume)};
-      // The versions of a shared volume contain no generation.
-      generations_[volume->id].settled =
-          volume->is_shared ? volume->generation : volume->settled_generation;
     }
   }
+}
+
+void ShardView::adopt_volume(const VolumeRecord& volume, std::string record) {
+  const SessionState& sessions = volume.sessions;
+  const bool is_activated = sessions.activation && !sessions.writer;
+  ownerships_[volume.id] = {volume.is_shared, volume.generation, volume.owner, volume.fences.owners,
+                            is_activated ? sessions.activation->client : ""};
+  volume_names_[volume.id] = volume.get_served_name();
+  volume_records_[volume.id] = std::move(record);
+  volume_sizes_[volume.id] = {volume.size_bytes, volume.is_layout_unknown
+                                                     ? kMaximumExtentBlocks
+                                                     : cluster_.get_extent_blocks(volume)};
+  raise_generation(volume.id, volume.generation);
+  // The versions of a shared volume contain no generation.
+  generations_[volume.id].settled =
+      volume.is_shared ? volume.generation : volume.settled_generation;
+}
+
+void ShardView::erase_volume(VolumeId volume) {
+  ownerships_.erase(volume);
+  volume_names_.erase(volume);
+  volume_records_.erase(volume);
+  volume_sizes_.erase(volume);
+  generations_[volume] = {.highest = get_generation(volume)};
+}
+
+std::string ShardView::get_volume_record(VolumeId volume) const {
+  const auto found = volume_records_.find(volume);
+  return found != volume_records_.end() ? found->second : "";
 }
 
 void ShardView::advance_revision(const HeartbeatRequest::Response& update) {

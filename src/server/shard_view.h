@@ -27,9 +27,9 @@ class ShardView {
   HistoryPosition get_position() const { return position_; }
   /// When a controller last answered with a revision above the view's.
   TimePoint get_advance_time() const { return advance_time_; }
-  /// Covers the volumes of all replicas, except those of offered entries; otherwise null.
+  /// Covers the volumes of all present and former replicas, except those of offered entries.
   const std::string* find_volume_name(VolumeId volume) const;
-  /// Covers the same volumes as `find_volume_name`.
+  /// Covers the same volumes, but only the records of present replicas follow the map.
   const VolumeOwnership* find_ownership(VolumeId volume) const;
   Generation get_generation(VolumeId volume) const;
   /// Like `get_generation`, without what requests have raised it to.
@@ -47,6 +47,13 @@ class ShardView {
   /// Returns kMaximumExtentBlocks if the volume's layout is unknown, so that no copy omits a block.
   uint32_t get_extent_blocks(VolumeId volume) const;
 
+  /// Returns the encoded record behind `find_ownership`, or the empty string.
+  std::string get_volume_record(VolumeId volume) const;
+
+  /// Forgets the volume's record, which can be outdated, except its layers and highest generation.
+  void erase_volume(VolumeId volume);
+  /// Takes `volume`, encoded as `record`, from the map or from a member of an offered entry.
+  void adopt_volume(const VolumeRecord& volume, std::string record);
   void join_cluster(ClusterRecord cluster) { cluster_ = std::move(cluster); }
   /// Applies all of `update` except its revision, which `advance_revision` applies once the disks
   /// have their entries.
@@ -92,6 +99,7 @@ class ShardView {
   boost::unordered_flat_map<VolumeId, std::string> volume_names_;
   std::shared_ptr<LayerTable> layers_ = std::make_shared<LayerTable>();
   boost::unordered_flat_map<VolumeId, Revision> layers_revisions_;
+  boost::unordered_flat_map<VolumeId, std::string> volume_records_;
   boost::unordered_flat_map<VolumeId, Sizes> volume_sizes_;
 };
 

@@ -55,6 +55,7 @@ void Fleet::apply_changes(const MapState::Changes& changes) {
 
   const auto wake_shard = [](const FleetDisk& disk) { disk.session->map_changed.notify_all(); };
   if (changes.affects_all_shards) std::ranges::for_each(disks_, wake_shard);
+  for (const DiskId id : changes.volume_members.list_disks()) wake_shard(get_disk(id));
   for (const DiskId id : changes.disk_extents) wake_shard(get_disk(id));
   for (const DiskId id : changes.disk_records) wake_shard(get_disk(id));
 }

@@ -8,10 +8,6 @@ constexpr Duration kRevisionTimeout = 1s;
 
 }  // namespace
 
-std::string get_served_name(const VolumeRecord& volume) {
-  return volume.holds_name() ? volume.name : "";
-}
-
 std::string describe_recovery_cause(const ClusterRecord& cluster) {
   return cluster.recovery_cause.empty() ? "the map was restored or rolled back"
                                         : cluster.recovery_cause;
@@ -50,7 +46,7 @@ MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& cha
   for (const VolumeId id : changes.volumes) {
     const VolumeRecord* volume = state.find_volume(id);
     std::optional<Volume>& value = volumes.emplace_back(id, std::nullopt).second;
-    if (volume != nullptr) value = {get_served_name(*volume), volume->generation};
+    if (volume != nullptr) value = {volume->get_served_name(), volume->generation};
   }
   for (const DiskId id : changes.disk_records) {
     const DiskRecord& record = *state.find_disk(id);

@@ -64,9 +64,6 @@ class MapView {
   Signal changed_;
 };
 
-/// Empty for a deleted volume. No certificate lists the empty name, so one for a reused name cannot
-/// reach that volume.
-std::string get_served_name(const VolumeRecord& volume);
 std::string describe_recovery_cause(const ClusterRecord& cluster);
 /// Returns a retry hint while a lost or rolled-back map has not been reconciled with the disks.
 Result<void> check_reconciled(const ClusterRecord& cluster);

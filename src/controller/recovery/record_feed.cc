@@ -64,13 +64,14 @@ void RecordFeed::store_copy(RecordCopy& stored, RecordCopy copy) {
 
 void RecordFeed::update_volume(VolumeId id) {
   const MapState& state = cache_.get_state();
-  RecordCopy& stored = volumes_[id];
-  if (const VolumeRecord* volume = state.find_volume(id)) {
-    const KeyValue record = encode_record(make_volume_key(id), *volume);
-    store_copy(stored, {record.key, *record.value, state.make_condition(record.key).revision});
-  } else {
-    changes_.erase({stored.revision, stored.key});
+  const VolumeRecord* volume = state.find_volume(id);
+  if (volume == nullptr) {
     volumes_.erase(id);
+    return;
+  }
+  const KeyValue record = encode_record(make_volume_key(id), *volume);
+  if (RecordCopy& stored = volumes_[id]; stored.value != *record.value) {
+    stored = {record.key, *record.value, state.make_condition(record.key).revision};
   }
 }
 
@@ -99,9 +100,10 @@ void RecordFeed::add_group_records(const std::set<uint32_t>& groups, RecordUpdat
   }
 }
 
-std::optional<RecordUpdate> RecordFeed::make_update(
-    const HeartbeatRequest& request, bool is_snapshot, std::optional<Revision> base_revision,
-    const boost::unordered_flat_set<VolumeId>& volumes) const {
+std::optional<RecordUpdate> RecordFeed::make_update(const HeartbeatRequest& request,
+                                                    bool is_snapshot,
+                                                    std::optional<Revision> base_revision,
+                                                    const VolumeSet& volumes) const {
   const MapState& state = cache_.get_state();
   RecordUpdate update{.timeline = state.find_timeline(state.get_revision()),
                       .disk_group_count = grouping_.group_count,
@@ -111,6 +113,7 @@ std::optional<RecordUpdate> RecordFeed::make_update(
   for (const DiskReport& report : request.disks) {
     groups.insert(grouping_.get_group(report.disk));
   }
+  update.records.reserve(volumes.size());
   for (const VolumeId id : volumes) {
     const auto found = volumes_.find(id);
     if (found != volumes_.end()) update.records.push_back(found->second);
@@ -122,7 +125,6 @@ std::optional<RecordUpdate> RecordFeed::make_update(
   }
   if (!base_revision) return update;
   const auto is_needed = [&](const std::string& key) {
-    if (key.starts_with(kVolumePrefix)) return !volumes.contains(*parse_volume_key(key));
     if (!key.starts_with(kDiskPrefix)) return !is_snapshot;
     return !has_whole_groups && groups.contains(grouping_.get_group(*parse_disk_key(key)));
   };

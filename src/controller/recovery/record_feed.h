@@ -14,11 +14,11 @@ class RecordFeed {
  public:
   explicit RecordFeed(MapCache& cache);
 
-  /// Returns the records that the shard lacks, given that its update has extents of `volumes`.
+  /// Returns the records of `volumes`, and the other records that the shard lacks.
   /// `base_revision` is absent if no disk of the shard continues from an earlier update.
   std::optional<RecordUpdate> make_update(const HeartbeatRequest& request, bool is_snapshot,
                                           std::optional<Revision> base_revision,
-                                          const boost::unordered_flat_set<VolumeId>& volumes) const;
+                                          const VolumeSet& volumes) const;
 
  private:
   void apply_changes(const MapState::Changes& changes);
@@ -29,10 +29,10 @@ class RecordFeed {
 
   const MapCache& cache_;
   std::map<std::string, RecordCopy> common_records_;
-  std::map<VolumeId, RecordCopy> volumes_;
+  boost::unordered_flat_map<VolumeId, RecordCopy> volumes_;
   /// Element i has id i + 1.
   std::deque<RecordCopy> disks_;
-  /// The elements of the three containers above, by revision and key.
+  /// The elements of `common_records_` and `disks_`, by revision and key.
   std::map<std::pair<Revision, std::string>, const RecordCopy*> changes_;
   /// The disks that are not lost.
   std::set<DiskId> live_disks_;

@@ -12,28 +12,45 @@ namespace {
 /// How long a fence waits for the servers that it needs.
 constexpr Duration kFenceTimeout = 5s;
 
-/// Returns the servers that have not reported `revision`, if they suffice to serve a request.
+/// Returns the entries of `id`: `purged_pages` once a purge has begun to erase them, although
+/// lagging servers can still serve them.
+std::vector<SharedPage> select_pages(const MapState& state, VolumeId id,
+                                     const std::vector<SharedPage>& purged_pages) {
+  const VolumeRecord* volume = state.find_volume(id);
+  const bool is_purged = volume == nullptr || volume->state == VolumeState::deleting;
+  return is_purged ? purged_pages : share_volume_pages(state, id);
+}
+
+/// Returns all disks if `pages` is empty.
+std::vector<DiskId> list_members(const Fleet& fleet, const std::vector<SharedPage>& pages) {
+  DiskBitset members;
+  for (const SharedPage& page : pages) {
+    page->visit_members([&](DiskId disk) { members.insert_disk(disk); });
+  }
+  if (pages.empty()) {
+    for (const FleetDisk& disk : fleet.get_disks()) members.insert_disk(disk.record.id);
+  }
+  return members.list_disks();
+}
+
+/// Returns the members' servers that have not reported `revision`, if they suffice to serve a
+/// request.
 std::vector<std::string> list_unfenced_servers(const ControllerState& controller, VolumeId id,
-                                               Revision revision, std::vector<SharedPage> pages,
+                                               Revision revision,
+                                               const std::vector<SharedPage>& purged_pages,
                                                size_t quorum_size) {
   // A lost disk is served again only at a later revision.
   const auto is_unfenced = [&](DiskId disk_id) {
     const FleetDisk& disk = controller.fleet.get_disk(disk_id);
     return !disk.record.is_lost() && disk.session->revision < revision;
   };
-  std::set<std::string> servers;
-  for (const FleetDisk& disk : controller.fleet.get_disks()) {
-    if (is_unfenced(disk.record.id)) servers.insert(disk.record.server);
+  const std::vector<SharedPage> pages = select_pages(controller.get_map(), id, purged_pages);
+  std::set<std::string_view> servers;
+  for (const DiskId disk : list_members(controller.fleet, pages)) {
+    if (is_unfenced(disk)) servers.insert(controller.fleet.get_disk(disk).record.server);
   }
   if (servers.empty()) return {};
-  const MapState& state = controller.get_map();
-  // A purge erases the entries, although lagging servers can still serve them.
-  const VolumeRecord* volume = state.find_volume(id);
-  if (volume != nullptr && volume->state != VolumeState::deleting) {
-    pages = share_volume_pages(state, id);
-  } else if (pages.empty() && servers.size() >= quorum_size) {
-    return {servers.begin(), servers.end()};
-  }
+  if (pages.empty() && servers.size() >= quorum_size) return {servers.begin(), servers.end()};
   const auto can_acknowledge = [&](const ExtentEntry& entry) {
     const bool has_unfenced_set = std::ranges::any_of(
         entry.get_copy_sets(),
@@ -61,16 +78,24 @@ std::vector<SharedPage> share_volume_pages(const MapState& state, VolumeId volum
   return pages;
 }
 
+Task<void> wait_for_members(const ControllerState& controller, VolumeId volume, Revision revision,
+                            TimePoint deadline, std::vector<SharedPage> purged_pages) {
+  const Fleet& fleet = controller.fleet;
+  for (const DiskId disk :
+       list_members(fleet, select_pages(controller.get_map(), volume, purged_pages))) {
+    if (fleet.get_disk(disk).session->revision >= revision) continue;
+    co_await fleet.wait_for_view(disk, revision, deadline);
+    if (get_now() >= deadline) break;
+  }
+}
+
 Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller, VolumeId volume,
                                               Revision revision,
                                               std::vector<SharedPage> purged_pages,
                                               size_t quorum_size) {
   // A server that lags behind could still store a write, although it is refused.
   const TimePoint deadline = get_now() + kFenceTimeout;
-  const Fleet& fleet = controller.fleet;
-  for (size_t index = 0; index < fleet.get_disks().size() && get_now() < deadline; ++index) {
-    co_await fleet.wait_for_view(fleet.get_disks()[index].record.id, revision, deadline);
-  }
+  co_await wait_for_members(controller, volume, revision, deadline, purged_pages);
   while (true) {
     std::vector<std::string> servers =
         list_unfenced_servers(controller, volume, revision, purged_pages, quorum_size);

@@ -6,6 +6,11 @@ namespace evac {
 
 std::vector<SharedPage> share_volume_pages(const MapState& state, VolumeId volume);
 
+/// Waits until the responsive shards with an extent of `volume` have reported `revision`, or until
+/// `deadline`. See wait_for_fence for `purged_pages`.
+Task<void> wait_for_members(const ControllerState& controller, VolumeId volume, Revision revision,
+                            TimePoint deadline, std::vector<SharedPage> purged_pages = {});
+
 /// Waits until the writers of `volume` that were evicted up to `revision` can get no further
 /// acknowledgement. After a timeout, returns the servers that can together still give one.
 /// `purged_pages` are the entries that a purge has erased, if they are known. A request needs

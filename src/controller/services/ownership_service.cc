@@ -201,14 +201,9 @@ Task<Result<void>> OwnershipService::propagate_claim(const VolumeRecord& volume,
                                                      const RpcPeer& peer) {
   // The previous writer's next write is then refused, instead of having an unknown outcome.
   // Replicas take the claim of a restricted client only from the map.
-  const bool needs_propagation = volume.fences.is_unconfirmed || is_restricted(peer.identity);
-  const TimePoint deadline = get_now() + kClaimPropagationTimeout;
-  const Fleet& fleet = controller_.fleet;
-  for (size_t index = 0; needs_propagation && index < fleet.get_disks().size(); ++index) {
-    const FleetDisk& disk = fleet.get_disks()[index];
-    if (disk.session->revision >= revision) continue;
-    co_await fleet.wait_for_view(disk.record.id, revision, deadline);
-    if (get_now() >= deadline) break;
+  if (volume.fences.is_unconfirmed || is_restricted(peer.identity)) {
+    co_await wait_for_members(controller_, volume.id, revision,
+                              get_now() + kClaimPropagationTimeout);
   }
   if (!volume.fences.is_unconfirmed) co_return {};
   const Result<void> fence = co_await confirm_fence(controller_, volume.id, revision);

@@ -20,12 +20,9 @@ std::vector<DiskId> list_record_holders(const MapState& state, VolumeId volume) 
     }
     return ids;
   }
-  std::set<DiskId> members;
-  for (uint32_t index = 0; const FoundEntry entry = state.find_entry({volume, index}); ++index) {
-    for (const DiskId id : entry->get_members()) members.insert(id);
-  }
+  std::vector<DiskId> members = state.collect_members(volume).list_disks();
   std::erase_if(members, [&](DiskId id) { return state.find_disk(id)->is_lost(); });
-  return {members.begin(), members.end()};
+  return members;
 }
 
 bool has_stored(const FleetDisk& disk, Revision revision) {

@@ -17,6 +17,12 @@ size_t count_extents(const MapState& state, const HeartbeatRequest& request) {
   return extent_count;
 }
 
+std::vector<DiskId> list_disks(const HeartbeatRequest& request) {
+  std::vector<DiskId> disks(request.disks.size());
+  std::ranges::transform(request.disks, disks.begin(), &DiskReport::disk);
+  return disks;
+}
+
 Revision get_view_revision(const HeartbeatRequest& request) {
   return request.unloaded_disks.empty() ? request.revision : request.view_revision;
 }
@@ -90,7 +96,7 @@ Task<bool> ShardService::wait_for_update(const HeartbeatRequest& request, ShardS
     return state.has_changed_extents(report.disk, request.revision);
   };
   if (std::ranges::any_of(request.disks, has_changed) ||
-      !state.list_attached_volumes(request.revision).empty() ||
+      state.has_changed_volumes(list_disks(request), request.revision) ||
       co_await session.map_changed.wait_until(deadline)) {
     if (session.heartbeat_count != heartbeat_count) co_return false;
     const TimePoint push_time = controller_.replicas.reserve_map_push(deadline);
@@ -146,24 +152,27 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
     base_revision = get_view_revision(request);
   }
   for (const ExtentId extent : list_accounted_extents(state, request)) extents.insert(extent);
-  boost::unordered_flat_set<VolumeId> volumes(std::min(extents.size(), state.get_volumes().size()));
+  VolumeSet volumes(std::min(extents.size(), state.get_volumes().size()));
   update.extents.reserve(extents.size());
   state.visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
     volumes.insert(extent.volume);
     update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
   });
+  if (base_revision) state.collect_changed_volumes(list_disks(request), *base_revision, volumes);
   update.copies = records_.make_update(request, is_snapshot, base_revision, volumes);
-  if (!update.copies) update.timeline = state.find_timeline(update.revision);
-  for (const VolumeRecord* volume :
-       state.list_attached_volumes(base_revision.value_or(Revision::none))) {
-    update.generations.push_back({volume->id, volume->generation});
-    // Renaming or deleting a volume raises its generation.
-    if (volumes.contains(volume->id)) continue;
-    update.volume_names.push_back({volume->id, get_served_name(*volume)});
+  const auto add_name = [&](const VolumeRecord& volume) {
+    update.volume_names.push_back({volume.id, volume.get_served_name()});
+  };
+  for (const VolumeId id : state.list_renamed_volumes(get_view_revision(request))) {
+    add_name(*state.find_volume(id));
   }
+  if (update.copies) return update;
+  update.timeline = state.find_timeline(update.revision);
   for (const VolumeId id : volumes) {
-    const std::string* name = controller_.cache.get_view().find_volume_name(id);
-    if (name != nullptr) update.volume_names.push_back({id, *name});
+    if (const VolumeRecord* volume = state.find_volume(id)) {
+      update.generations.push_back({id, volume->generation});
+      add_name(*volume);
+    }
   }
   return update;
 }

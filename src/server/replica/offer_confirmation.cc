@@ -1,5 +1,7 @@
 #include "server/replica/offer_confirmation.h"
 
+#include "map/map_keys.h"
+
 namespace evac {
 namespace {
 
@@ -12,17 +14,18 @@ RpcClient* find_connection(ShardState& shard, DiskId disk) {
 
 }  // namespace
 
-Task<Result<OfferEntryRequest>> confirm_offer(ShardState& shard, OfferEntryRequest offer) {
-  std::optional<ReplicaStatus> confirmation;
+Task<Result<ConfirmedOffer>> confirm_offer(ShardState& shard, OfferEntryRequest offer) {
+  std::optional<GetTableRequest::Response> confirmation;
   size_t pending_count = 0;
   Signal answered;
   const auto ask_member = [&](DiskId member, RpcClient* connection) -> Task<void> {
     // A request without an epoch is stale, so the answer holds the member's entry.
-    const GetTableRequest request{{member, offer.header.extent}};
+    const GetTableRequest request{.header = {member, offer.header.extent},
+                                  .needs_volume_record = true};
     const auto response = co_await connection->call(request);
-    if (response && response->status.newer_entry &&
+    if (response && response->status.newer_entry && !response->volume_record.empty() &&
         response->status.newer_entry->epoch == offer.header.epoch) {
-      confirmation = response->status;
+      confirmation = *response;
     }
     --pending_count;
     answered.notify_all();
@@ -39,10 +42,12 @@ Task<Result<OfferEntryRequest>> confirm_offer(ShardState& shard, OfferEntryReque
     co_return make_error(ErrorCode::retry, "no member confirms epoch={} of extent={}",
                          offer.header.epoch, offer.header.extent);
   }
-  offer.entry = *confirmation->newer_entry;
-  offer.header.map_revision = confirmation->map_revision;
-  offer.header.generation = confirmation->generation;
-  co_return offer;
+  offer.entry = *confirmation->status.newer_entry;
+  offer.header.map_revision = confirmation->status.map_revision;
+  offer.header.generation = confirmation->status.generation;
+  VolumeRecord volume = EVAC_CO_TRY(decode_record<VolumeRecord>(confirmation->volume_record));
+  co_return ConfirmedOffer{std::move(offer), std::move(volume),
+                           std::move(confirmation->volume_record)};
 }
 
 }  // namespace evac

@@ -8,6 +8,16 @@
 #include "server/replica/request_target.h"
 
 namespace evac {
+namespace {
+
+bool has_replica(const ShardState& shard, VolumeId volume) {
+  return std::ranges::any_of(shard.disks.get_hosted_disks(), [&](const auto& disk) {
+    return std::ranges::any_of(disk->replicas,
+                               [&](const auto& element) { return element.first.volume == volume; });
+  });
+}
+
+}  // namespace
 
 void OfferService::add_methods(RpcServer& server) {
   server.add_method(*this, &OfferService::offer_entry);
@@ -16,14 +26,17 @@ void OfferService::add_methods(RpcServer& server) {
 Task<Result<OfferEntryRequest::Response>> OfferService::offer_entry(
     const OfferEntryRequest& request, const RpcServer::Peer& peer) {
   if (!is_restricted(peer->identity)) co_return accept_offer(request);
-  const std::string* name = shard_.view.find_volume_name(request.header.extent.volume);
-  if (name == nullptr) {
-    co_return make_error(ErrorCode::retry, "the volume of extent={} has to come from the map",
-                         request.header.extent);
+  const VolumeId id = request.header.extent.volume;
+  if (const std::string* name = shard_.view.find_volume_name(id)) {
+    EVAC_CO_TRY(check_volume_access(peer->identity, *name));
   }
-  EVAC_CO_TRY(check_volume_access(peer->identity, *name));
-  const OfferEntryRequest confirmed = EVAC_CO_TRY(co_await confirm_offer(shard_, request));
-  co_return accept_offer(confirmed);
+  ConfirmedOffer confirmed = EVAC_CO_TRY(co_await confirm_offer(shard_, request));
+  EVAC_CO_TRY(check_volume_access(peer->identity, confirmed.volume.get_served_name()));
+  const OfferEntryRequest::Response response = EVAC_CO_TRY(accept_offer(confirmed.offer));
+  if (shard_.view.find_ownership(id) == nullptr) {
+    shard_.view.adopt_volume(confirmed.volume, std::move(confirmed.encoded_volume));
+  }
+  co_return response;
 }
 
 Result<OfferEntryRequest::Response> OfferService::accept_offer(const OfferEntryRequest& request) {
@@ -50,6 +63,8 @@ Result<OfferEntryRequest::Response> OfferService::accept_offer(const OfferEntryR
     return make_error(ErrorCode::retry, "the rejoin of extent={} has to come from the map",
                       header.extent);
   }
+  // The map sends the changes of a volume's record only to the shards that have a replica of it.
+  if (!has_replica(shard_, header.extent.volume)) shard_.view.erase_volume(header.extent.volume);
   // The fence of a former writer was confirmed without the write sets of later entries.
   shard_.view.raise_generation(header.extent.volume, header.generation);
   disk->apply_offer(header.extent, request.entry, header.map_revision);

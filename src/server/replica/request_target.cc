@@ -49,7 +49,11 @@ Task<Result<RequestTarget>> admit_request(ShardState& shard, const ReplicaHeader
   if (peer != nullptr && is_restricted(peer->identity) &&
       (target.replica || target.disk->redirects.contains(header.extent))) {
     const std::string* name = shard.view.find_volume_name(header.extent.volume);
-    EVAC_CO_TRY(check_volume_access(peer->identity, name != nullptr ? *name : std::string_view()));
+    if (name == nullptr) {
+      co_return make_error(ErrorCode::retry, "the volume of extent={} has to come from the map",
+                           header.extent);
+    }
+    EVAC_CO_TRY(check_volume_access(peer->identity, *name));
   }
   if (!target.is_stale() && peer != nullptr && is_untrusted_writer(*peer)) {
     EVAC_CO_TRY(co_await confirm_generation(shard.view, header.extent.volume, header.generation));

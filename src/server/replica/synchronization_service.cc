@@ -73,6 +73,9 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   }
   EVAC_CO_TRY(target.revalidate());
   GetTableRequest::Response response{target.make_status()};
+  if (request.needs_volume_record && response.status.newer_entry) {
+    response.volume_record = shard_.view.get_volume_record(target.extent.volume);
+  }
   if (target.is_stale()) co_return response;
   EVAC_CO_TRY(target.disk->check_failed_writes(*target.replica, request.header.generation, 0,
                                                kMaximumExtentBlocks));

@@ -80,6 +80,37 @@ TEST_F(MapStateTest, CountsAssignedBytesByTheExtentSizeOfEachVolume) {
   EXPECT_EQ(state.get_assigned_bytes(), kGiB);
 }
 
+TEST_F(MapStateTest, ReportsAChangeOfAVolumeOnlyToItsMembersUnlessItsNameChanges) {
+  const auto change_volume = [&](const VolumeRecord& volume, Revision revision) {
+    ASSERT_TRUE(state.apply(encode_record(make_volume_key(volume.id), volume), revision));
+    state.advance_revision(revision);
+  };
+  const auto collect_volumes = [&](DiskId disk, Revision revision) {
+    VolumeSet volumes;
+    state.collect_changed_volumes(std::array{disk}, revision, volumes);
+    return volumes;
+  };
+  change_volume({.id = kExtent.volume, .generation = Generation{6}}, Revision{6});
+  const MapState::Changes changes = state.take_changes();
+  EXPECT_FALSE(changes.affects_all_shards);
+  EXPECT_EQ(changes.volume_members.list_disks(), (std::vector{DiskId{1}, DiskId{2}, DiskId{3}}));
+  EXPECT_EQ(collect_volumes(DiskId{3}, Revision{5}), VolumeSet{kExtent.volume});
+  EXPECT_TRUE(collect_volumes(DiskId{3}, Revision{6}).empty());
+  EXPECT_FALSE(state.has_changed_volumes(std::array{DiskId{4}}, Revision{5}));
+
+  // A shard that is behind the log gets the records of all its volumes.
+  for (uint64_t count = 0; count < VolumeChangeLog::kCapacity; ++count) {
+    change_volume({.id = VolumeId{8}}, Revision{7 + count});
+  }
+  EXPECT_EQ(collect_volumes(DiskId{3}, Revision{5}), VolumeSet{kExtent.volume});
+  EXPECT_TRUE(collect_volumes(DiskId{3}, Revision{6}).empty());
+
+  const Revision revision = state.get_revision();
+  change_volume({.id = kExtent.volume, .name_revision = revision}, Revision{1'000'000});
+  EXPECT_TRUE(state.take_changes().affects_all_shards);
+  EXPECT_EQ(std::ranges::count(state.list_renamed_volumes(revision), kExtent.volume), 1);
+}
+
 TEST_F(MapStateTest, RefusesAPageWithTooManyEntriesOrAnImpossibleIndex) {
   const ExtentPage long_page(kEntriesPerPage + 1, entry);
   EXPECT_FALSE(state.apply(encode_record(make_page_key(kExtent), long_page), Revision{6}));
