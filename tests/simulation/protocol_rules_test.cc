@@ -3,6 +3,7 @@
 #include "client/block_register.h"
 #include "client/version_reserver.h"
 #include "net/rpc/rpc_server.h"
+#include "protocol/access.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation::protocol_rules_test {
@@ -122,6 +123,38 @@ TEST_F(OfferedGenerationTest, OfferOfALookedUpEntryFencesItsWriteSet) {
       const auto response = co_await write_block(client, disk, former_generation, 3, 9);
       EXPECT_TRUE(!response && response.error().code == ErrorCode::fenced);
     }
+    co_return {};
+  });
+}
+
+TEST_F(OfferedGenerationTest, RestrictedWriterOffersEntryToAShardWithAnOutdatedVolumeRecord) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const DiskId former = entry.current[0];
+    ControllerClient& controllers = client.get_controllers();
+    EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {former}}));
+    co_await wait_until_replaced(former);
+    EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::undrain, {former}}));
+    co_await sleep_for(kStartTime);
+
+    fabric.set_identity("writer", {kClientRole, "writer", {"volume"}});
+    const std::unique_ptr<Network> network = fabric.create_network("writer");
+    VolumeClient restricted(*network, {.controllers = cluster.get_controller_addresses()});
+    const auto writer = EVAC_CO_TRY(co_await restricted.open_volume("volume"));
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link(controller.get_host(), get_server(former).get_host());
+    }
+    const ExtentEntry moved = *map.find_entry(extent);
+    ReplicaSet write_set{former, moved.current[0], moved.current[1]};
+    std::ranges::sort(write_set);
+    EVAC_CO_TRY(co_await commit_entry(moved.start_transition(write_set)));
+    co_await sleep_for(100ms);
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+
+    EVAC_CO_TRY(co_await writer->write(0, make_block(2)));
+    EXPECT_FALSE(find_pages(former, 2).empty());
     co_return {};
   });
 }
