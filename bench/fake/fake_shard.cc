@@ -7,6 +7,7 @@
 #include "fake/fake_records.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/controller_client.h"
+#include "protocol/resolution_messages.h"
 #include "protocol/space_messages.h"
 
 namespace evac::fake {
@@ -28,6 +29,7 @@ class Shard {
         controllers_(connections_, options_.controllers) {
     server_.add_method(*this, &Shard::get_table);
     server_.add_method(*this, &Shard::synchronize);
+    server_.add_method(*this, &Shard::resolve_extent);
     server_.add_method(*this, &Shard::read_inventory);
     server_.add_method(*this, &Shard::measure_volumes);
   }
@@ -42,6 +44,16 @@ class Shard {
   }
 
  private:
+  uint32_t get_extent_blocks() const {
+    return options_.extent_blocks.value_or(cluster_.extent_blocks);
+  }
+
+  /// Like get_table, this request has an epoch that a real shard knows.
+  Task<Result<ResolveExtentRequest::Response>> resolve_extent(
+      const ResolveExtentRequest& /*request*/) {
+    co_return ResolveExtentRequest::Response{};
+  }
+
   Task<Result<DiskInventory>> read_inventory(const ReadInventoryRequest& request) {
     co_return records_.read_inventory(request.disk);
   }
@@ -50,7 +62,7 @@ class Shard {
   Task<Result<std::vector<VolumeTally>>> measure_volumes(const MeasureVolumesRequest& /*request*/) {
     std::vector<VolumeTally> tallies;
     tallies.reserve(counted_volumes_.size());
-    for (const VolumeId id : counted_volumes_) tallies.push_back({id, cluster_.extent_blocks, 1});
+    for (const VolumeId id : counted_volumes_) tallies.push_back({id, get_extent_blocks(), 1});
     co_return tallies;
   }
 
@@ -163,9 +175,9 @@ class Shard {
   /// The size of an extent is asked at an epoch that a real shard already knows, so nothing waits.
   Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request) {
     const uint32_t block_count =
-        cluster_.extent_blocks -
+        get_extent_blocks() -
         static_cast<uint32_t>(std::min<uint64_t>(
-            backend_.get_missing_bytes(request.header) / kBlockSize, cluster_.extent_blocks));
+            backend_.get_missing_bytes(request.header) / kBlockSize, get_extent_blocks()));
     co_return GetTableRequest::Response{.summary = {.data_block_count = block_count}};
   }
 
@@ -177,7 +189,7 @@ class Shard {
         !is_new_member || EVAC_CO_TRY(co_await backend_.copy_extent(request, deadline));
     co_return SynchronizeRequest::Response{
         .is_complete = is_complete,
-        .copied_block_count = is_new_member && is_complete ? cluster_.extent_blocks : 0};
+        .copied_block_count = is_new_member && is_complete ? get_extent_blocks() : 0};
   }
 
   DiskBackend& backend_;

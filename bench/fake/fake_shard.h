@@ -37,6 +37,8 @@ struct ShardOptions {
   bool is_firewalled = false;
   /// The shard keeps the records from which the map can be rebuilt.
   bool keeps_records = false;
+  /// The size that the shard reports for every extent, if it is not the cluster's.
+  std::optional<uint32_t> extent_blocks;
 };
 
 struct ShardCounters {
@@ -49,8 +51,8 @@ struct ShardCounters {
 /// Returns the usage of a disk with the fill limits of the block store.
 StoreUsage make_usage(uint64_t capacity_bytes, uint64_t used_bytes);
 
-/// Registers, sends heartbeats to every controller as a real shard does, and answers the table and
-/// synchronize requests of moves once its view has their revision. Every extent is full. The ids of
+/// Registers, sends heartbeats to every controller as a real shard does, and answers the requests
+/// of moves and sweeps once its view has their revision. Every extent is full. The ids of
 /// the disks derive from the names in `options`. Returns only on a fatal error.
 Task<Result<void>> run_shard(Network& network, DiskBackend& backend, ShardCounters& counters,
                              ShardOptions options);

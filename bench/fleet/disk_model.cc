@@ -26,11 +26,12 @@ void DiskModel::add_disk(const DiskRecord& record) {
 
 void DiskModel::change_entry(ExtentId extent, const ExtentEntry* before, const ExtentEntry& after) {
   if (before == nullptr) {
-    for (const DiskId disk : after.current) get_disk(disk).usage.used_bytes += kExtentSize;
+    for (const DiskId disk : after.current) get_disk(disk).usage.used_bytes += extent_size_;
     return;
   }
   for (const DiskId disk : after.get_write_set()) {
-    if (!before->has_member(disk)) copies_[{extent, disk}] = std::make_shared<Copy>(extent, disk);
+    if (!before->has_member(disk))
+      copies_[{extent, disk}] = std::make_shared<Copy>(extent, disk, extent_size_);
   }
   if (after.is_moving()) return;
   for (const DiskId disk : before->get_members()) {
@@ -41,13 +42,13 @@ void DiskModel::change_entry(ExtentId extent, const ExtentEntry* before, const E
       copies_.erase(copy);
     }
     EVAC_CHECK(missing_bytes == 0 || !after.has_member(disk));
-    if (!after.has_member(disk)) get_disk(disk).usage.used_bytes -= kExtentSize - missing_bytes;
+    if (!after.has_member(disk)) get_disk(disk).usage.used_bytes -= extent_size_ - missing_bytes;
   }
 }
 
 int64_t DiskModel::count_free_extents(DiskId disk, SpaceClass space_class) const {
   const uint64_t limit_bytes = get_disk(disk).usage.limit_bytes[std::to_underlying(space_class)];
-  return static_cast<int64_t>(limit_bytes / kExtentSize) - std::ssize(map_.get_disk_extents(disk));
+  return static_cast<int64_t>(limit_bytes / extent_size_) - std::ssize(map_.get_disk_extents(disk));
 }
 
 size_t DiskModel::count_intact_copies(ExtentId extent) const {

@@ -22,12 +22,17 @@ enum class DiskCondition : uint8_t { working, hung, stopped, dead };
 /// priorities take a disk or link first, and the copies of one priority get equal shares.
 class DiskModel final : public fake::DiskBackend {
  public:
+  /// That of the cluster, and the default of set_extent_size.
   static constexpr uint64_t kExtentSize = kGiB;
   /// Called when a disk admits a copy above the limit of planned moves.
   using ReserveObserver = std::function<void(ExtentId, DiskId)>;
 
   DiskModel(simulation::Simulator& simulator, const MapState& map);
 
+  /// Precondition: no extent exists yet.
+  void set_extent_size(uint64_t size_bytes) { extent_size_ = size_bytes; }
+  uint64_t get_extent_size() const { return extent_size_; }
+  uint32_t get_extent_blocks() const { return extent_size_ / kBlockSize; }
   void set_rates(const CopyRates& rates) { rates_ = rates; }
   void set_reserve_observer(ReserveObserver observer) { reserve_observer_ = std::move(observer); }
   void set_condition(DiskId disk, DiskCondition condition) { get_disk(disk).condition = condition; }
@@ -66,9 +71,9 @@ class DiskModel final : public fake::DiskBackend {
   struct Copy {
     ExtentId extent;
     DiskId target = DiskId::none;
+    uint64_t remaining_bytes = 0;
     DiskId source = DiskId::none;
     IoPriority priority = IoPriority::evacuation;
-    uint64_t remaining_bytes = kExtentSize;
     bool is_admitted = false;
     Duration abandon_time{};
     simulation::ProcessSignal completed;
@@ -85,6 +90,7 @@ class DiskModel final : public fake::DiskBackend {
 
   simulation::Simulator& simulator_;
   const MapState& map_;
+  uint64_t extent_size_ = kExtentSize;
   CopyRates rates_;
   ReserveObserver reserve_observer_;
   std::vector<Disk> disks_;

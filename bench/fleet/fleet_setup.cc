@@ -32,10 +32,12 @@ void add_servers(ModelCluster& cluster, const FleetOptions& options, bool is_new
 Result<void> create_volumes(ModelCluster& cluster, uint64_t extent_count) {
   for (uint64_t first = 0; first < extent_count; first += kExtentsPerVolume) {
     const uint64_t number = cluster.get_map().get_volumes().size() + 1;
+    const DiskModel& model = cluster.get_model();
     EVAC_TRY(cluster.call_controller(CreateVolumeRequest{
-        fmt::format("volume-{}", number),
-        std::min(kExtentsPerVolume, extent_count - first) * DiskModel::kExtentSize, false,
-        Random(number).draw_uuid()}));
+        .name = fmt::format("volume-{}", number),
+        .size_bytes = std::min(kExtentsPerVolume, extent_count - first) * model.get_extent_size(),
+        .creation_id = Random(number).draw_uuid(),
+        .extent_blocks = model.get_extent_blocks()}));
   }
   return {};
 }
@@ -69,10 +71,13 @@ Result<void> load_placement(ModelCluster& cluster, const std::string& path) {
   }
   const auto placement = EVAC_TRY(decode_value<StoredPlacement>(text.view()));
   const std::vector<DiskId> disks = list_disks_by_slot(cluster.get_map());
+  const uint64_t extent_size = cluster.get_model().get_extent_size();
   const VolumeRecord volume{.id = VolumeId{1},
                             .name = "volume",
-                            .size_bytes = placement.size() * DiskModel::kExtentSize,
-                            .state = VolumeState::ready};
+                            .size_bytes = placement.size() * extent_size,
+                            .state = VolumeState::ready,
+                            .extent_size_shift = static_cast<uint8_t>(
+                                std::countr_zero(extent_size / DiskModel::kExtentSize))};
   Transaction transaction{.changes = {encode_record(kVolumeCounterKey, volume.id),
                                       encode_record(make_volume_key(volume.id), volume)}};
   ExtentPage page;
@@ -97,8 +102,9 @@ Result<void> load_placement(ModelCluster& cluster, const std::string& path) {
 }  // namespace
 
 Result<void> set_up_fleet(ModelCluster& cluster, const FleetOptions& options) {
-  const auto extent_count =
-      static_cast<uint64_t>(options.data_petabytes * 1e15) / DiskModel::kExtentSize;
+  const uint64_t extent_size = options.extent_gibibytes * kGiB;
+  cluster.get_model().set_extent_size(extent_size);
+  const auto extent_count = static_cast<uint64_t>(options.data_petabytes * 1e15) / extent_size;
   add_servers(cluster, options, false);
   if (!options.load_path.empty()) {
     add_servers(cluster, options, true);

@@ -11,6 +11,7 @@ struct FleetOptions {
   uint32_t server_count = 600;
   double data_petabytes = 4;
   double disk_terabytes = 4;
+  uint32_t extent_gibibytes = 1;
   uint32_t firmware_count = 10;
   /// How the newest batch gets its data: "none" (with the others), "rebalancing" or "volumes".
   std::string growth = "none";

@@ -48,6 +48,7 @@ void ModelCluster::add_shard(fake::ShardOptions options) {
   options.shard_index = shards.size();
   options.address = fmt::format("{}:{}", options.server, shards.size() + 1);
   options.controllers = {kControllerAddress};
+  options.extent_blocks = model_.get_extent_blocks();
   disk_count_ += options.firmwares.size();
   shards.emplace_back(
       simulator_, fabric_, options.server, [this, options](Network& network) -> Task<void> {

@@ -23,6 +23,8 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(60, 10000));
   add_positive("--data-petabytes", fleet.data_petabytes, "Before replication");
   add_positive("--disk-terabytes", fleet.disk_terabytes, "Capacity of each disk");
+  parser.add_option("--extent-gibibytes", fleet.extent_gibibytes, "Extent size of all volumes")
+      ->check(CLI::IsMember({1, 2, 4, 8, 16}));
   add_positive("--firmware-count", fleet.firmware_count, "Firmware batches of equal size");
   parser
       .add_option("--growth", fleet.growth, "What fills one batch that is added after the others")

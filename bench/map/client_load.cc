@@ -64,7 +64,7 @@ Task<Result<std::vector<VolumeId>>> list_volume_ids(Client& client, const Option
   const auto listed = EVAC_CO_TRY(co_await client.controllers.call(ListVolumesRequest{}, kTimeout));
   std::vector<VolumeId> ids;
   for (const VolumeRecord& volume : listed.volumes) {
-    if (volume.size_bytes >= options.extents_per_volume * kGiB) ids.push_back(volume.id);
+    if (volume.size_bytes >= options.get_volume_size()) ids.push_back(volume.id);
   }
   if (!ids.empty()) co_return ids;
   co_return make_error(ErrorCode::not_found, "no volume has {} extents",
@@ -137,7 +137,7 @@ Task<Result<void>> create_volumes(const Options& options) {
       options.volume_count, options.client_count, [&](size_t index) -> Task<Result<void>> {
         const TimePoint start_time = get_now();
         const CreateVolumeRequest request{make_volume_name(options.first_volume + index),
-                                          options.extents_per_volume * kGiB, false,
+                                          options.get_volume_size(), false,
                                           get_random().draw_uuid()};
         recording.record_result(start_time, co_await client.controllers.call(request, kTimeout));
         co_return {};

@@ -45,11 +45,13 @@ ExtentEntry draw_entry(const MapState& state, double moved_share) {
 
 Task<Result<void>> write_volume(MapStore& store, const MapState& state, const Options& options,
                                 uint32_t index) {
-  const VolumeRecord volume{.id = make_volume_id(index + 1, 0),
-                            .name = make_volume_name(index),
-                            .size_bytes = options.extents_per_volume * kGiB,
-                            .state = VolumeState::ready,
-                            .creation_id = get_random().draw_uuid()};
+  const VolumeRecord volume{
+      .id = make_volume_id(index + 1, 0),
+      .name = make_volume_name(index),
+      .size_bytes = options.get_volume_size(),
+      .state = VolumeState::ready,
+      .creation_id = get_random().draw_uuid(),
+      .extent_size_shift = static_cast<uint8_t>(std::countr_zero(options.extent_gib))};
   Transaction transaction{.changes = {encode_record(make_volume_key(volume.id), volume)}};
   for (uint32_t first = 0; first < options.extents_per_volume; first += kEntriesPerPage) {
     if (transaction.changes.size() == Transaction::kMaximumSize) {

@@ -36,6 +36,7 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--first-volume", options.first_volume);
   parser.add_option("--volume-count", options.volume_count);
   parser.add_option("--extents-per-volume", options.extents_per_volume);
+  parser.add_option("--extent-gib", options.extent_gib)->check(CLI::IsMember({1, 2, 4, 8, 16}));
   parser.add_option("--client-count", options.client_count);
   parser.add_option("--lookup-rate", options.lookup_rate);
   parser.add_option("--duration-seconds", options.duration_seconds);

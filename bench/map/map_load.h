@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "runtime/task.h"
 
@@ -11,6 +12,8 @@
 namespace evac::map_load {
 
 struct Options {
+  uint64_t get_volume_size() const { return uint64_t{extents_per_volume} * extent_gib * kGiB; }
+
   std::vector<std::string> controllers;
 
   /// This process runs the servers from `first_server`.
@@ -27,6 +30,7 @@ struct Options {
   uint32_t first_volume = 0;
   uint32_t volume_count = 0;
   uint32_t extents_per_volume = 0;
+  uint32_t extent_gib = 1;
   /// The share of the entries of `fill_map` that have been moved once.
   double moved_share = 0;
   uint32_t client_count = 1;

@@ -17,11 +17,17 @@ from functools import partial
 from pathlib import Path
 
 from harness.cluster import JsonObject
+from operator_phases import measure_commands, measure_http, measure_large_volume
 from service import MapService, measure_wait
 
 DISKS_PER_SERVER = 20
 CLIENT_PROCESS_COUNT = 10
 ROLE_NAMES = [f"{role}-{index}" for role in ("controller", "etcd") for index in range(3)]
+FLEET_OPTIONS = ["server_count", "volume_count", "extents_per_volume", "extent_gib", "flagged_count"]
+FLEETS = {
+    "4PB": dict(zip(FLEET_OPTIONS, [600, 1000, 3726, 1, 400])),
+    "100PB": dict(zip(FLEET_OPTIONS, [1200, 20000, 291, 16, 2000])),
+}
 
 
 def summarize_recordings(recordings: list[JsonObject]) -> JsonObject:
@@ -169,7 +175,7 @@ def measure_failover(service: MapService) -> JsonObject:
 
 
 def measure_creations(service: MapService) -> JsonObject:
-    """Creates volumes of 16 GiB, 64 at a time."""
+    """Creates volumes, 64 at a time."""
     volume_count = service.options.creation_count
     revision = service.get_etcd_revision()
     first_volume = len(service.run_json("volume", "list"))
@@ -179,7 +185,8 @@ def measure_creations(service: MapService) -> JsonObject:
         "volumes",
         first_volume=first_volume,
         volume_count=volume_count,
-        extents_per_volume=16,
+        extents_per_volume=service.options.created_volume_gib,
+        extent_gib=1,
         client_count=64,
     )
     creations = summarize_recordings(service.wait_for_loads("volumes"))
@@ -278,6 +285,9 @@ def measure_controller_starts(service: MapService) -> JsonObject:
 
 PHASES = {
     "idle": measure_idle,
+    "commands": measure_commands,
+    "http": measure_http,
+    "large-volume": measure_large_volume,
     "lookups": measure_lookups,
     "cutovers": measure_cutovers,
     "failover": measure_failover,
@@ -325,23 +335,27 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--binary-directory", type=Path, default=Path("build/bin"))
     parser.add_argument("--directory", type=Path, help="keeps the map and the logs for later runs")
     parser.add_argument("--base-port", type=int, default=8000)
-    parser.add_argument("--server-count", type=int, default=600, help="a multiple of 6")
+    parser.add_argument("--fleet", choices=list(FLEETS), default="4PB", help="sets the defaults")
+    parser.add_argument("--server-count", type=int, help="a multiple of 6")
     parser.add_argument("--shards-per-server", type=int, default=4)
-    parser.add_argument("--volume-count", type=int, default=1000)
-    parser.add_argument("--extents-per-volume", type=int, default=3726)
+    parser.add_argument("--volume-count", type=int)
+    parser.add_argument("--extents-per-volume", type=int)
+    parser.add_argument("--extent-gib", type=int)
     parser.add_argument("--cutover-seconds", type=float, default=600)
     parser.add_argument(
         "--cutover-limit", type=float, default=600000, help="copies a minute of the stand-in disks"
     )
-    parser.add_argument("--flagged-count", type=int, default=400, help="disks, in `failover`")
+    parser.add_argument("--flagged-count", type=int, help="disks, in `failover`")
     parser.add_argument("--storm-seconds", type=float, default=30, help="before the failover")
     parser.add_argument("--lookup-rate", type=float, default=100000)
     parser.add_argument("--lookup-client-count", type=int, default=1000)
     parser.add_argument("--moved-share", type=float, default=0, help="of the initial entries")
     parser.add_argument("--creation-count", type=int, default=10000)
+    parser.add_argument("--created-volume-gib", type=int, default=16)
     parser.add_argument(
         "--attached-client-count", type=int, default=10000, help="each needs a volume of its own"
     )
+    parser.set_defaults(**FLEETS[parser.parse_args().fleet])
     return parser.parse_args()
 
 

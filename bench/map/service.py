@@ -15,6 +15,7 @@ from harness.polling import wait_until
 from harness.programs import format_flags
 
 SERVER_PROCESS_COUNT = 6
+HTTP_PORT_OFFSET = 15
 
 
 def measure_wait(condition: Callable[[], object], timeout: float = 90) -> float:
@@ -22,6 +23,11 @@ def measure_wait(condition: Callable[[], object], timeout: float = 90) -> float:
     start_time = time.monotonic()
     wait_until(condition, str(condition), timeout, interval=0.05)
     return round(time.monotonic() - start_time, 2)
+
+
+def fetch_url(url: str, body: bytes | None) -> bytes:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, body) as response:
+        return bytes(response.read())
 
 
 def read_cpu_seconds(pid: int, is_main_thread_only: bool) -> float:
@@ -57,6 +63,7 @@ class MapService:
         for index, address in enumerate(self.controller_addresses):
             configs[f"controller-{index}"] = (
                 f'role = "controller"\nlisten = "{address}"\n'
+                f'http_listen = "{self.make_address(HTTP_PORT_OFFSET + index)}"\n'
                 f"etcd = {json.dumps(self.etcd_addresses)}\n"
             )
         for name, text in configs.items():
@@ -84,6 +91,7 @@ class MapService:
             "controllers": ",".join(self.controller_addresses),
             "volume_count": self.options.volume_count,
             "extents_per_volume": self.options.extents_per_volume,
+            "extent_gib": self.options.extent_gib,
         }
         self.start_process(name, "map_load", load, *format_flags(**shared_flags | flags))
 
@@ -141,11 +149,13 @@ class MapService:
     def get_peak_memory_mib(self, name: str) -> int:
         return read_peak_memory_mib(self.processes[name].pid)
 
+    def fetch_page(self, path: str, body: bytes | None = None) -> bytes:
+        """Sends an HTTP request to the first controller."""
+        return fetch_url(f"http://{self.make_address(HTTP_PORT_OFFSET)}{path}", body)
+
     def get_etcd_status(self) -> JsonObject:
         url = f"http://{self.etcd_addresses[0]}/v3/maintenance/status"
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(url, b"{}") as response:
-            return dict(json.load(response))
+        return dict(json.loads(fetch_url(url, b"{}")))
 
     def get_etcd_size_mib(self) -> int:
         return int(self.get_etcd_status()["dbSize"]) // MIB

@@ -43,7 +43,8 @@ fake::ShardOptions make_shard_options(const Options& options, uint32_t server, u
                                                    options.shard_port + shard),
                             .controllers = options.controllers,
                             .capacity_bytes = kCapacityBytes,
-                            .keeps_records = options.keeps_records};
+                            .keeps_records = options.keeps_records,
+                            .extent_blocks = options.extent_gib * kGiB / kBlockSize};
   for (uint32_t slot = shard; slot < kDisksPerServer; slot += options.shards_per_server) {
     result.firmwares.push_back(fmt::format("FW{}", (server + slot) % kFirmwareCount));
   }
