@@ -214,15 +214,18 @@ Quorum TableSet::get_hole_quorum(const ExtentEntry& entry) const {
 }
 
 std::optional<GetTableRequest> TableSet::make_comparison_request(bool includes_retained) const {
-  GetTableRequest request{.block_count = kMaximumExtentBlocks, .includes_retained = includes_retained};
+  GetTableRequest request{.block_count = kMaximumExtentBlocks,
+                          .includes_retained = includes_retained};
   const Version floor = get_highest_floor();
   size_t range_count = 0;
   for (const auto& [disk, table] : tables_) {
     // The floor and the retained records are in no range's digest.
     const RetainedSummary& retained = table.response.summary.retained;
-    const bool has_equal_retained = retained.corrupt_block_count == 0 &&
+    const bool has_equal_retained =
+        retained.corrupt_block_count == 0 &&
         retained.digest == tables_.begin()->second.response.summary.retained.digest;
-    if (table.response.summary.version_floor != floor || (includes_retained && !has_equal_retained)) return request;
+    if (table.response.summary.version_floor != floor || (includes_retained && !has_equal_retained))
+      return request;
     range_count = std::max(range_count, table.response.range_digests.size());
   }
   std::set<uint32_t> numbers;

@@ -45,7 +45,8 @@ TEST_F(RangeDigestTest, RestoresRolledBackAndCorruptBlocksOfFewRanges) {
     corrupt_blocks(disk, 10);
     EXPECT_EQ(
         EVAC_CO_TRY(co_await call_replica(client, disk, Generation::none, CheckExtentRequest{}))
-            .corrupt_blocks.at(0).index,
+            .corrupt_blocks.at(0)
+            .index,
         9 * kDigestRangeBlocks);
     co_await sleep_for(kStartTime);
 

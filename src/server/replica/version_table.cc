@@ -3,8 +3,8 @@
 namespace evac {
 namespace {
 
-RangeTable list_blocks(const BlockStore& store, const GetTableRequest& request, uint32_t first_index,
-                       uint32_t block_count) {
+RangeTable list_blocks(const BlockStore& store, const GetTableRequest& request,
+                       uint32_t first_index, uint32_t block_count) {
   const ExtentId extent = request.header.extent;
   if (request.includes_retained) {
     return {store.get_record_table(extent, first_index, block_count)};
@@ -30,11 +30,13 @@ RangeTable list_blocks(const BlockStore& store, const GetTableRequest& request, 
 
 RangeTable make_version_table(const BlockStore& store, const GetTableRequest& request,
                               uint32_t block_count) {
-  if (request.range_numbers.empty()) return list_blocks(store, request, request.first_index, block_count);
+  if (request.range_numbers.empty())
+    return list_blocks(store, request, request.first_index, block_count);
   RangeTable table;
   for (const uint32_t number : request.range_numbers) {
-    std::ranges::copy(list_blocks(store, request, number * kDigestRangeBlocks, kDigestRangeBlocks).blocks,
-                      std::back_inserter(table.blocks));
+    std::ranges::copy(
+        list_blocks(store, request, number * kDigestRangeBlocks, kDigestRangeBlocks).blocks,
+        std::back_inserter(table.blocks));
   }
   return table;
 }
