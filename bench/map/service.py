@@ -134,7 +134,7 @@ class MapService:
                 keeps_records="recovery" in self.options.phases,
             )
         shard_count = SERVER_PROCESS_COUNT * server_count * self.options.shards_per_server
-        return measure_wait(lambda: self.get_shard_counter("started_count") == shard_count)
+        return measure_wait(lambda: self.get_shard_counter("started_count") == shard_count, 900)
 
     def run_json(self, *arguments: object, controller_index: int = 3) -> Any:
         """Runs a command against one controller, or by default all. Returns None on failure."""

@@ -130,7 +130,7 @@ RegistrationService::RegistrationService(ControllerState& controller, RpcServer&
 
 Task<Result<GetClusterRequest::Response>> RegistrationService::get_cluster(
     const GetClusterRequest& request) {
-  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(co_await controller_.volume_committer.catch_up());
   GetClusterRequest::Response response{*controller_.get_map().get_cluster()};
   for (const DiskRecord* record : controller_.get_map().list_server_disks(request.server)) {
     const bool is_removed = record->presence == DiskPresence::removed;
@@ -141,7 +141,7 @@ Task<Result<GetClusterRequest::Response>> RegistrationService::get_cluster(
 
 Task<Result<CheckIdentityRequest::Response>> RegistrationService::verify_identity(
     const CheckIdentityRequest& request) {
-  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(co_await controller_.volume_committer.catch_up());
   EVAC_CO_TRY(check_identity(controller_, request.shard, request.disk));
   const DiskRecord* record =
       request.disk ? controller_.get_map().find_disk(*request.disk) : nullptr;

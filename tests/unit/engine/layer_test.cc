@@ -317,7 +317,7 @@ TEST(LayeredFrameTest, LargestHeaderFitsInItsPage) {
   const store::FrameIdentity identity{
       UINT64_MAX,
       UINT64_MAX,
-      {{VolumeId{UINT64_MAX}, UINT32_MAX}, store::kMaximumExtentBlocks},
+      {{VolumeId{UINT64_MAX}, UINT32_MAX}, kMaximumExtentBlocks},
       {UINT64_MAX, UINT64_MAX},
       true,
       Layer{UINT64_MAX - 1}};
