@@ -45,8 +45,4 @@ With 5,000 clients on 60 servers, under a load of 70 to 90, the attachments took
 the leader changed. A controller's main thread ran for 1.9 s of a sampled 8.6 s, and waited for a core for the rest. It needs 0.6 to 1.1 ms
 for each client, about a third of it for the heartbeats' answers. That part grows with the shards, so 4,800 of them will probably miss 10 s.
 
-## Not built: records only for a volume's members
-
-Every change of a volume goes to every shard, from each controller. Sending it only to the volume's members gains little at present:
-a volume of 5 TB has 14,000 copies of 1 GiB, and so lies on 95% of 4,800 shards. With extents of 16 GiB it would lie on 17%. It also
-needs a new argument for offered entries, because a shard that was no member checks the writer against the record that it has.
+Every change of a volume still went to every shard; see [records only for members](volume-records-for-members.md).
