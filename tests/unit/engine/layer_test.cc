@@ -314,13 +314,12 @@ TEST(LayeredFrameTest, ErasureIncludesALoggedWrite) {
 }
 
 TEST(LayeredFrameTest, LargestHeaderFitsInItsPage) {
-  const store::FrameIdentity identity{
-      UINT64_MAX,
-      UINT64_MAX,
-      {{VolumeId{UINT64_MAX}, UINT32_MAX}, kMaximumExtentBlocks},
-      {UINT64_MAX, UINT64_MAX},
-      true,
-      Layer{UINT64_MAX - 1}};
+  const store::FrameIdentity identity{UINT64_MAX,
+                                      UINT64_MAX,
+                                      {{VolumeId{UINT64_MAX}, UINT32_MAX}, kMaximumExtentBlocks},
+                                      {UINT64_MAX, UINT64_MAX},
+                                      true,
+                                      Layer{UINT64_MAX - 1}};
   const store::FrameHeader header{UINT64_MAX,
                                   UINT64_MAX,
                                   UINT64_MAX,
