@@ -23,10 +23,9 @@ from service import MapService, measure_wait
 DISKS_PER_SERVER = 20
 CLIENT_PROCESS_COUNT = 10
 ROLE_NAMES = [f"{role}-{index}" for role in ("controller", "etcd") for index in range(3)]
-FLEET_OPTIONS = ["server_count", "volume_count", "extents_per_volume", "extent_gib", "flagged_count"]
 FLEETS = {
-    "4PB": dict(zip(FLEET_OPTIONS, [600, 1000, 3726, 1, 400])),
-    "100PB": dict(zip(FLEET_OPTIONS, [1200, 20000, 291, 16, 2000])),
+    "4PB": dict(server_count=600, volume_count=1000, extents_per_volume=3726, extent_gib=1),
+    "100PB": dict(server_count=1200, volume_count=20000, extents_per_volume=291, extent_gib=16),
 }
 
 
@@ -345,7 +344,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--cutover-limit", type=float, default=600000, help="copies a minute of the stand-in disks"
     )
-    parser.add_argument("--flagged-count", type=int, help="disks, in `failover`")
+    parser.add_argument("--flagged-count", type=int, default=400, help="disks, in `failover`")
     parser.add_argument("--storm-seconds", type=float, default=30, help="before the failover")
     parser.add_argument("--lookup-rate", type=float, default=100000)
     parser.add_argument("--lookup-client-count", type=int, default=1000)
