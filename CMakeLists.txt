@@ -25,13 +25,15 @@ evac_add_component(engine DIRECTORIES disk/engine disk/engine/log disk/engine/mi
 evac_add_component(server DIRECTORIES server server/copy server/disks server/migration
                    server/replica LINKS evac_engine)
 evac_add_component(client DIRECTORIES client LINKS evac_protocol)
-evac_add_component(nbd DIRECTORIES nbd nbd/kernel LINKS evac_client evac_config PkgConfig::netlink)
+evac_add_component(mirror DIRECTORIES mirror LINKS evac_client evac_config)
+evac_add_component(nbd DIRECTORIES nbd nbd/kernel LINKS evac_mirror PkgConfig::netlink)
 evac_add_component(controller DIRECTORIES controller controller/fleet controller/map
-                   controller/moves controller/recovery controller/services
+                   controller/moves controller/recovery controller/services controller/snapshots
                    LINKS evac_health evac_keys)
 evac_add_component(web DIRECTORIES controller/web LINKS evac_health)
 evac_add_component(roles DIRECTORIES config/roles config/fleet
                    LINKS evac_controller evac_etcd evac_nbd evac_server evac_web)
+evac_add_component(backup DIRECTORIES tools/backup LINKS evac_nbd)
 evac_add_component(fsck DIRECTORIES tools/fsck LINKS evac_client)
 evac_add_component(loadgen DIRECTORIES tools/loadgen LINKS evac_client evac_config PkgConfig::nbd)
 

@@ -68,6 +68,7 @@ Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number
                                                      std::span<std::byte> destination) {
   BlockOperation operation = start_operation(first_block_number, view.generation, false);
   operation.weight = range.count_blocks();
+  operation.limit = view.limit;
   const DiskId prefetching_disk =
       read_ahead_.find_prefetching_disk(operation.extent.index, operation.index);
   bool lacks_quorum = false;
@@ -177,20 +178,32 @@ Task<bool> BlockRegister::detect_fence(uint64_t block_number, Generation generat
 
 Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, ReadView view) {
   BlockOperation operation = start_operation(get_block_number(range, 0), view.generation, false);
+  operation.limit = view.limit;
   co_return co_await retrier_.retry_attempts<HoleMap>(operation, [&](ReplicaRound& round) {
     return attempt_hole_query(round, view, range.first_index, range.block_count);
   });
 }
 
+Task<Result<std::vector<BlockChange>>> BlockRegister::find_changes(ExtentRange range,
+                                                                   Layer base_limit, Layer limit) {
+  BlockOperation operation = start_operation(get_block_number(range, 0), Generation::none, false);
+  operation.limit = limit;
+  operation.base_limit = base_limit;
+  co_return co_await retrier_.retry_attempts<std::vector<BlockChange>>(
+      operation, [&](ReplicaRound& round) {
+        return attempt_change_query(round, base_limit, range.first_index, range.block_count);
+      });
+}
+
 Task<WriteOutcome> BlockRegister::write_run(uint64_t first_block_number, uint32_t block_count,
-                                            Version version, Buffer data,
+                                            Version version, Layer layer, Buffer data,
                                             uint64_t sequence_number) {
   EVAC_CHECK(version.get_kind() == VersionKind::exclusive);
   BlockOperation operation = start_operation(first_block_number, version.get_generation(), true);
   operation.sequence_number = sequence_number;
   if (!data.empty()) operation.weight = block_count;
-  const WriteRangeRequest request{.blocks =
-                                      make_run_blocks(operation.index, block_count, version, data)};
+  WriteRangeRequest request{.blocks = make_run_blocks(operation.index, block_count, version, data)};
+  for (Block& block : request.blocks) block.layer = layer;
   bool can_be_stored = false;
   const Result<void> result = co_await retrier_.retry_attempts<void>(
       operation,

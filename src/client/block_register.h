@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/change_query.h"
 #include "client/hole_query.h"
 #include "client/operation_retrier.h"
 #include "client/read_ahead.h"
@@ -64,8 +65,11 @@ class BlockRegister {
   /// Writes a run of an ordinary volume under the generation of `version`. `data` is `block_count`
   /// blocks, or empty for zeros. `sequence_number` is its position in the queue for permits.
   Task<WriteOutcome> write_run(uint64_t first_block_number, uint32_t block_count, Version version,
-                               Buffer data, uint64_t sequence_number);
+                               Layer layer, Buffer data, uint64_t sequence_number);
   Task<Result<HoleMap>> find_holes(ExtentRange range, ReadView view);
+  /// See attempt_change_query.
+  Task<Result<std::vector<BlockChange>>> find_changes(ExtentRange range, Layer base_limit,
+                                                      Layer limit);
   /// See OperationRetrier::evict_unreachable_member.
   Task<void> evict_unreachable_member(uint32_t extent_index) {
     return retrier_.evict_unreachable_member({volume_, extent_index});

@@ -15,7 +15,9 @@ class CachedVolume {
   };
 
   CachedVolume(ClientContext& context, const ClusterRecord& cluster, VolumeRecord record)
-      : record_(std::move(record)), blocks_(context, record_.id, VolumeLayout(cluster, record_)) {}
+      : record_(std::move(record)), blocks_(context, record_.id, VolumeLayout(cluster, record_)) {
+    blocks_.get_retrier().follow_layers(record_.layers);
+  }
 
   const VolumeRecord& get_record() const { return record_; }
   Revision get_revision() const { return revision_; }

@@ -19,7 +19,9 @@ ExclusiveSession::ExclusiveSession(ClientContext& context, std::shared_ptr<Cache
     : VolumeSession(context, std::move(volume), std::move(options)),
       client_name_(std::move(client_name)),
       state_(make_state_machine(get_record(), get_options(), client_name_)),
-      writer_(*this, state_, get_volume(), context.session_timeouts) {}
+      layers_(context.controllers, get_volume(),
+              [this](Generation generation) { return end_generation(generation); }),
+      writer_(*this, state_, layers_, get_volume(), context.session_timeouts) {}
 
 template <typename Request>
 Task<Result<SessionResponse>> ExclusiveSession::call_controller(Request request,
@@ -224,6 +226,7 @@ SessionReport ExclusiveSession::make_report() const {
 
 void ExclusiveSession::observe_record(const VolumeRecord& record) {
   state_.observe_record(record);
+  layers_.observe_record(state_.get_activation_id());
   writer_.forget_settled_writes();
   if (!get_connection_status()) get_change_signal().notify_all();
 }

@@ -69,6 +69,7 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
 
   std::string client_name_;
   SessionStateMachine state_;
+  LayerTracker layers_;
   VolumeWriter writer_;
   Semaphore request_lock_{1};
   /// A connection has ended without a clean close, and none has written since.

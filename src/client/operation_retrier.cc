@@ -134,6 +134,17 @@ OperationRetrier::FailedRound OperationRetrier::summarize_round(const ReplicaRou
   return failed;
 }
 
+Result<void> OperationRetrier::check_snapshots(const BlockOperation& operation) const {
+  for (const Layer limit : {operation.limit, operation.base_limit}) {
+    if (limit == kHeadLimit) continue;
+    const Boundary* boundary = layers_->find_boundary(limit);
+    if (boundary != nullptr && boundary->state == SnapshotState::ready) continue;
+    return make_error(ErrorCode::not_found, "the snapshot at limit={} of volume={} was deleted",
+                      std::to_underlying(limit), operation.extent.volume);
+  }
+  return {};
+}
+
 Task<Result<void>> OperationRetrier::load_entry(BlockOperation& operation) {
   while (!cache_.find_entry(operation.extent.index)) {
     const Result<void> lookup = co_await cache_.refresh_entry(operation.extent.index);

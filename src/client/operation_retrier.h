@@ -24,6 +24,9 @@ struct BlockOperation {
   uint32_t weight = 1;
   Generation generation = Generation::none;
   bool is_write = false;
+  /// The snapshots that a read needs, or kHeadLimit.
+  Layer limit = kHeadLimit;
+  Layer base_limit = kHeadLimit;
   /// Orders the operations that wait for a permit.
   uint64_t sequence_number = 0;
   TimePoint update_time;
@@ -60,6 +63,8 @@ class OperationRetrier {
   void set_volume_name(ObservedName name) { volume_name_ = std::move(name); }
   /// Refuses reads, also if the replicas have not learned that the volume has lost its name.
   void set_name_lost(bool is_lost) { is_name_lost_ = is_lost; }
+  /// Refuses the reads of a snapshot that is not ready in `layers`, which must outlive this object.
+  void follow_layers(const VolumeLayers& layers) { layers_ = &layers; }
 
   bool has_waiting_attempts(bool is_write) const {
     return (is_write ? write_queue_ : read_queue_).attempts.has_waiting_attempts();
@@ -109,6 +114,7 @@ class OperationRetrier {
   /// if it has expired, because an attempt that is abandoned at once would only load the disks.
   Result<void> record_permit_wait(BlockOperation& operation, const AttemptQueue& queue) const;
   static FailedRound summarize_round(const ReplicaRound& round);
+  Result<void> check_snapshots(const BlockOperation& operation) const;
   /// Waits until the cache has an entry of the extent. An error ends the operation.
   Task<Result<void>> load_entry(BlockOperation& operation);
   /// Offers `observed` to the lagging members, or else recovers. An error ends the operation.
@@ -129,6 +135,7 @@ class OperationRetrier {
   RetryGate gate_;
   std::optional<ObservedName> volume_name_;
   bool is_name_lost_ = false;
+  const VolumeLayers* layers_ = nullptr;
 };
 
 template <typename T, typename Attempt>
@@ -137,6 +144,7 @@ Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Atte
     if (is_name_lost_ && !operation.is_write) {
       co_return std::unexpected(make_lost_name_error(volume_name_->name));
     }
+    EVAC_CO_TRY(check_snapshots(operation));
     if (!cache_.find_entry(operation.extent.index)) EVAC_CO_TRY(co_await load_entry(operation));
     AttemptQueue& queue = operation.is_write ? write_queue_ : read_queue_;
     operation.update_elapsed();
@@ -146,7 +154,8 @@ Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Atte
     if (must_wait) EVAC_CO_TRY(record_permit_wait(operation, queue));
     const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
     std::optional<ReplicaRound> round(std::in_place, context_.directory, operation.extent,
-                                      *observed, operation.generation, volume_name_);
+                                      *observed, operation.generation, volume_name_,
+                                      operation.limit);
     const TimePoint start_time = operation.update_time;
     Result<T> result = co_await attempt(*round);
     if (result) {

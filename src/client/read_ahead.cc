@@ -72,9 +72,11 @@ ReadAhead::Stream& ReadAhead::select_stream(ByteRange request) {
   return oldest = {.end_offset = request.offset};
 }
 
-void ReadAhead::record_request(ByteRange request, uint64_t volume_size) {
+void ReadAhead::record_request(ByteRange request, uint64_t volume_size, Layer limit) {
   if (request.length == 0) return;
   Stream& stream = select_stream(request);
+  if (std::exchange(stream.limit, limit) != limit)
+    stream = {.end_offset = request.offset, .limit = limit};
   const uint64_t end_offset = request.offset + request.length;
   if (end_offset <= stream.end_offset) return;
   stream.byte_count += std::min(request.length, end_offset - stream.end_offset);
@@ -127,7 +129,8 @@ DiskId ReadAhead::start_prefetch(const Stream& stream, ExtentRange range) {
   });
   if (best == disks.end() || !selector.is_rotational(*best)) return DiskId::none;
   const DiskId disk = *best;
-  const ReplicaHeader header{disk, {volume_, range.extent_index}, entry.epoch, observed->revision};
+  ReplicaHeader header{disk, {volume_, range.extent_index}, entry.epoch, observed->revision};
+  header.limit = stream.limit;
   prefetches_.spawn(send_prefetch(context_, {header, range.first_index, range.block_count},
                                   selector.count_read(disk)));
   return disk;

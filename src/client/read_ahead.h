@@ -16,7 +16,7 @@ class ReadAhead {
       : context_(context), cache_(cache), volume_(volume), layout_(layout) {}
 
   /// Call it once for each request, before its blocks are read.
-  void record_request(ByteRange request, uint64_t volume_size);
+  void record_request(ByteRange request, uint64_t volume_size, Layer limit = kHeadLimit);
   /// Returns the disk that was asked to prefetch the block, or DiskId::none.
   DiskId find_prefetching_disk(uint32_t extent_index, uint32_t block_index) const;
 
@@ -45,6 +45,8 @@ class ReadAhead {
     uint64_t next_block = 0;
     /// The latest prefetches, oldest first.
     std::vector<Chunk> chunks;
+    /// Of the snapshot that it reads, or kHeadLimit.
+    Layer limit = kHeadLimit;
   };
 
   Stream& select_stream(ByteRange request);

@@ -102,7 +102,8 @@ Task<Result<ReadAttempt::Contents>> ReadAttempt::run(std::span<std::byte> destin
     const size_t request_count = version_requested_.size();
     request_confirmations();
     // A request that was just sent gets its own hedge delay.
-    if (version_requested_.size() > request_count) continue;
+    // A resolution concerns only the head.
+    if (version_requested_.size() > request_count || view_.is_for_snapshot()) continue;
     if (is_stalled || round_.get_pending_disks().empty()) co_return take_contents();
   }
   co_return std::unexpected(describe_failure());
@@ -115,6 +116,8 @@ Task<void> ReadAttempt::run_supervisor(const Supervisor& supervise) {
 }
 
 bool ReadAttempt::is_complete(const BlockRead& block) const {
+  // A late ballot can raise the version that a snapshot reads, but never changes its contents.
+  if (view_.is_for_snapshot()) return block.has_usable_content() && block.quorum.has_read_quorum();
   return block.has_usable_content() &&
          block.quorum.permits_read(block.content->version,
                                    view_.is_known_saved(block.content->version));
@@ -231,7 +234,9 @@ void ReadAttempt::accept_response(DiskId disk, ReadRangeRequest::Response& respo
     // Keeping usable content bounds the attempt while the block is being rewritten.
     const bool is_better =
         !read.content || (block.version > read.content->version && !read.has_usable_content());
-    if (has_content && is_better && block.index == first_index_ + position &&
+    // An unverified replica can hold a version that was never decided.
+    const bool is_trusted = response.status.is_verified || !view_.is_for_snapshot();
+    if (has_content && is_better && is_trusted && block.index == first_index_ + position &&
         is_intact(block, range_.get_part(position).length)) {
       read.content = std::move(block);
     }

@@ -33,8 +33,12 @@ struct ReadView {
             unacknowledged_version};
   }
 
+  /// Nothing that a ready snapshot reads is undecided.
+  static ReadView make_for_snapshot(Layer limit) { return {.limit = limit}; }
+
+  bool is_for_snapshot() const { return limit != kHeadLimit; }
   bool is_known_saved(Version version) const {
-    return is_fenced_version(version, settled_generation) ||
+    return is_for_snapshot() || is_fenced_version(version, settled_generation) ||
            (!is_ballot(version) && version >= first_own_version &&
             version < unacknowledged_version);
   }
@@ -44,6 +48,7 @@ struct ReadView {
   Generation settled_generation = Generation::none;
   Version first_own_version;
   Version unacknowledged_version;
+  Layer limit = kHeadLimit;
 };
 
 }  // namespace evac

@@ -124,6 +124,9 @@ void SessionStateMachine::observe_record(const VolumeRecord& volume) {
   if (has_ended() || state_ == State::opening) return;
   if (has_activation(volume, activation_id_)) {
     generation_ = std::max(generation_, volume.generation);
+    // After the barrier of a snapshot, the map regards the volume as idle until the next claim.
+    if (is_writing() && volume.sessions.claimed_generation < generation_)
+      enter_state(State::active);
     return;
   }
   if (!is_eligible(volume, token_)) return refuse_session(describe_ineligible_token(volume));

@@ -13,7 +13,8 @@ Task<Result<void>> lease_space(OperationRetrier& retrier, BlockOperation& operat
                                std::span<const Block> blocks) {
   const LeaseSpaceRequest request{.first_index = blocks.front().index,
                                   .block_count = static_cast<uint32_t>(blocks.size()),
-                                  .version = blocks.front().version};
+                                  .version = blocks.front().version,
+                                  .layer = blocks.front().layer};
   // The members that have the space. After a failure, the round outlives this function.
   const auto quorum = std::make_shared<Quorum>(round.get_entry());
   for (const DiskId disk : recipients) {

@@ -16,6 +16,14 @@ struct AllocationRange {
   bool is_hole = false;
 };
 
+/// How a block differs from an earlier snapshot: not at all, possibly, or by a trim.
+enum class BlockChange : uint8_t { none, data, zeros };
+
+struct ChangeRun {
+  uint64_t length = 0;
+  BlockChange change = BlockChange::none;
+};
+
 /// Keeps the writes that a remote peer has abandoned from following its later ones.
 struct WriteGate {
   explicit operator bool() const { return hold_abandoned_write != nullptr; }
@@ -72,6 +80,11 @@ class Volume {
   /// Describes a non-empty prefix of the range.
   virtual Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
                                                                     uint64_t length) = 0;
+  /// Compares a non-empty prefix of the range with the volume's earlier snapshot `base`.
+  virtual Task<Result<std::vector<ChangeRun>>> get_changes(Uuid base, uint64_t /*offset*/,
+                                                           uint64_t /*length*/) {
+    co_return make_error(ErrorCode::not_found, "the snapshot uuid={} does not exist", base);
+  }
 };
 
 }  // namespace evac

@@ -3,14 +3,17 @@
 #include "client/exclusive_session.h"
 #include "client/shared_session.h"
 #include "client/volume_handle.h"
+#include "map/snapshots.h"
 #include "map/volume_reference.h"
 #include "net/tls/certificate_registry.h"
+#include "protocol/snapshot_messages.h"
 
 namespace evac {
 namespace {
 
 /// Connections that come and go within this time share a report.
 constexpr Duration kMinimumReportInterval = 10ms;
+constexpr Duration kWatchRetryDelay = 200ms;
 
 /// One creation of a volume, under one name.
 struct VolumeKey {
@@ -32,10 +35,40 @@ struct OpenedVolume {
 
   std::shared_ptr<CachedVolume> cached;
   std::vector<std::shared_ptr<VolumeSession>> sessions;
+  /// The ready snapshots as of the latest open. Other responses omit their details.
+  std::vector<SnapshotRecord> snapshots;
 };
 
 bool needs_activation(const VolumeRecord& volume, const OpenOptions& options) {
   return !volume.is_shared && !options.is_read_only && !options.is_query;
+}
+
+/// A name can have passed to another snapshot since the latest open that a controller has answered.
+Result<SnapshotRecord> select_snapshot(const OpenedVolume& volume, const std::string& name,
+                                       const std::optional<Uuid>& expected_uuid, bool is_current) {
+  const std::string& volume_name = volume.cached->get_record().name;
+  const auto snapshot = std::ranges::find(volume.snapshots, name, &SnapshotRecord::name);
+  const bool is_found = snapshot != volume.snapshots.end();
+  if (is_found && (expected_uuid ? *expected_uuid == snapshot->uuid : is_current)) return *snapshot;
+  if (!is_current) {
+    return make_error(ErrorCode::unavailable, "opening snapshot '{}/{}' needs a controller",
+                      volume_name, name);
+  }
+  if (!is_found) {
+    return make_error(ErrorCode::not_found, "snapshot '{}/{}' does not exist", volume_name, name);
+  }
+  return make_error(ErrorCode::not_found,
+                    "the name '{}/{}' now belongs to another snapshot: uuid={} instead of {}",
+                    volume_name, name, snapshot->uuid, *expected_uuid);
+}
+
+/// Fails unless a handle with `options` may use the present contents of `volume`.
+Result<void> check_head_access(const VolumeRecord& volume, const OpenOptions& options) {
+  const bool is_own_transfer = volume.transfer && options.token.id != TokenId::none &&
+                               volume.transfer->token == options.token.id;
+  if (is_own_transfer) return {};
+  EVAC_TRY(check_not_secondary(volume));
+  return check_complete(volume);
 }
 
 }  // namespace
@@ -71,6 +104,7 @@ struct VolumeClient::State {
       controller->bind_cluster(cluster_id);
       reporters.spawn(report_sessions(*controller, index++));
     }
+    reporters.spawn(watch_layers());
     return {};
   }
 
@@ -82,6 +116,7 @@ struct VolumeClient::State {
       volume.cached = std::make_shared<CachedVolume>(context, response.cluster, record);
     }
     volume_keys[record.name] = key;
+    volume.snapshots = list_ready_snapshots(record);
     apply_record(volumes.find(key), record, response.revision);
   }
 
@@ -189,6 +224,38 @@ struct VolumeClient::State {
     }
   }
 
+  /// Learns of a snapshot of a written volume at once, instead of with the next report.
+  Task<void> watch_layers() {
+    const std::vector<RpcClient*>& controllers = context.controllers.get_connections();
+    WatchLayersRequest request{context.instance};
+    for (uint64_t index = context.instance.low;;) {
+      if (!has_exclusive_writer()) {
+        co_await context.reports.wait_for_change(context.reports.get_change_count(),
+                                                 TimePoint::max());
+        continue;
+      }
+      const auto update = co_await controllers[index % controllers.size()]->call(request);
+      if (!update) {
+        ++index;
+        co_await sleep_for(kWatchRetryDelay);
+        continue;
+      }
+      request.revision = std::max(request.revision, update->revision);
+      for (const VolumeRecord& record : update->volumes) {
+        apply_record(record.id, record, update->revision);
+      }
+    }
+  }
+
+  bool has_exclusive_writer() const {
+    return std::ranges::any_of(std::views::values(volumes), [](const OpenedVolume& volume) {
+      return !volume.cached->get_record().is_shared &&
+             std::ranges::any_of(volume.sessions, [](const auto& session) {
+               return session->make_report().write_generation.has_value();
+             });
+    });
+  }
+
   /// Also erases the sessions that have ended.
   std::vector<SessionReport> list_sessions() {
     std::vector<SessionReport> reports;
@@ -264,7 +331,7 @@ uint64_t VolumeClient::get_latest_size(VolumeId id) const {
 }
 
 bool VolumeClient::is_volume_known(const std::string& name) const {
-  return state_->volume_keys.contains(name);
+  return state_->volume_keys.contains(parse_snapshot_path(name).volume_name);
 }
 
 ControllerClient& VolumeClient::get_controllers() {
@@ -281,6 +348,9 @@ DiskDirectory& VolumeClient::get_directory() { return state_->context.directory;
 
 Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name,
                                                                 OpenOptions options) {
+  const SnapshotPath path = parse_snapshot_path(name);
+  name = path.volume_name;
+  options.is_read_only |= !path.snapshot_name.empty();
   // The session is the same with and without a UUID.
   const std::optional<Uuid> expected_uuid = std::exchange(options.volume_uuid, {});
   const auto response =
@@ -310,13 +380,19 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   OpenedVolume& volume = state_->get_volume(name);
   const Uuid uuid =
       compute_volume_uuid(*state_->binding->get_cluster_id(), volume.cached->get_record());
-  if (expected_uuid && expected_uuid != uuid) {
+  std::optional<SnapshotRecord> snapshot;
+  if (!path.snapshot_name.empty()) {
+    snapshot = EVAC_CO_TRY(
+        select_snapshot(volume, path.snapshot_name, expected_uuid, response.has_value()));
+  } else if (expected_uuid && expected_uuid != uuid) {
     co_return make_error(ErrorCode::not_found,
                          "the name '{}' now belongs to another volume: uuid={} instead of {}", name,
                          uuid, *expected_uuid);
+  } else {
+    EVAC_CO_TRY(check_head_access(volume.cached->get_record(), options));
   }
   const std::shared_ptr<VolumeSession> session = state_->find_or_create_session(volume, options);
-  auto handle = std::make_shared<VolumeHandle>(session);
+  auto handle = std::make_shared<VolumeHandle>(session, snapshot, volume.snapshots);
   if (auto* exclusive = dynamic_cast<ExclusiveSession*>(session.get())) {
     EVAC_CO_TRY(co_await state_->open_session(
         *exclusive, volume.sessions,

@@ -47,7 +47,8 @@ struct OpenOptions {
 
   ClientIdentity client;
   bool is_read_only = false;
-  /// Refuses every volume with another result of compute_volume_uuid.
+  /// Refuses every volume with another result of compute_volume_uuid, and every snapshot with
+  /// another UUID.
   std::optional<Uuid> volume_uuid;
   /// With a token, the handle is the only connection of its session. Without one (TokenId::none),
   /// the handles of `client` share a session, which ends with the last of them.
@@ -67,7 +68,7 @@ class VolumeClient {
 
   /// Works without controllers for a volume opened before, if its replicas confirm that it still
   /// has `name`, unless a token needs its activation. A handle reads only while its volume has that
-  /// name.
+  /// name. `VOLUME/SNAPSHOT` opens a snapshot, which is read-only.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name, OpenOptions options = {});
 
   /// Waits up to the I/O timeout for the releases that closed handles have started, which the

@@ -26,6 +26,10 @@ BlockRange make_block_range(ByteRange run) {
   return {static_cast<uint32_t>(run.offset % kBlockSize), static_cast<uint32_t>(run.length)};
 }
 
+Task<Result<ReadView>> make_snapshot_view(Layer limit) {
+  co_return ReadView::make_for_snapshot(limit);
+}
+
 }  // namespace
 
 VolumeHandle::~VolumeHandle() {
@@ -83,6 +87,11 @@ void VolumeHandle::record_progress(Request& request, bool is_write) const {
   if (blocks_.get_retrier().has_waiting_attempts(is_write)) request.record_queue_progress();
 }
 
+Task<Result<ReadView>> VolumeHandle::prepare_read(ExtentRange range) {
+  if (limit_ == kHeadLimit) return session_->prepare_read(connection_, range);
+  return make_snapshot_view(limit_);
+}
+
 Task<Result<std::vector<Buffer>>> VolumeHandle::run_read(uint64_t offset, size_t length,
                                                          std::span<std::byte> destination) {
   Request request;
@@ -95,7 +104,7 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(Request& request, uint
                                                           std::span<std::byte> destination) {
   EVAC_CO_TRY(validate_range(offset, length));
   const ByteRange bytes{offset, length};
-  blocks_.get_read_ahead().record_request(bytes, get_size());
+  blocks_.get_read_ahead().record_request(bytes, get_size(), limit_);
   RunList runs;
   append_runs(bytes, false, runs);
   std::vector<Buffer> buffers(count_blocks(bytes));
@@ -108,8 +117,8 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(Request& request, uint
                                          ? destination
                                          : destination.subspan(run.offset - offset, run.length);
         const uint64_t first_block = get_first_block(run);
-        const ReadView view = EVAC_CO_TRY(co_await session_->prepare_read(
-            connection_, blocks_.get_layout().find_run(first_block, range.count_blocks())));
+        const ReadView view = EVAC_CO_TRY(co_await prepare_read(
+            blocks_.get_layout().find_run(first_block, range.count_blocks())));
         std::vector<Block> blocks =
             EVAC_CO_TRY(co_await blocks_.read(first_block, view, range, run_destination));
         record_progress(request, false);
@@ -198,36 +207,54 @@ Task<Result<void>> VolumeHandle::zero_extent_range(Request& request, ExtentRange
   co_return co_await write_runs(request, std::move(runs), {});
 }
 
-Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t offset,
-                                                                        uint64_t length) {
-  EVAC_CO_TRY(validate_range(offset, length));
+template <typename Run, typename Value, typename Query>
+Task<Result<std::vector<Run>>> VolumeHandle::describe_blocks(ByteRange bytes, Query query_extent) {
+  EVAC_CO_TRY(validate_range(bytes.offset, bytes.length));
   const VolumeLayout& layout = blocks_.get_layout();
-  const ByteRange bytes{offset, length};
   const uint64_t first_block = get_first_block(bytes);
   const uint64_t group_count =
       divide_rounding_up(kMaximumExtentsPerAllocationQuery, layout.get_stripe_width());
-  std::vector<bool> is_hole(
+  std::vector<Value> values(
       std::min(count_blocks(bytes),
                group_count * layout.get_group_blocks() - first_block % layout.get_group_blocks()));
-  const std::vector<ExtentRange> extents = layout.split_by_extent(first_block, is_hole.size());
+  const std::vector<ExtentRange> extents = layout.split_by_extent(first_block, values.size());
   EVAC_CO_TRY(co_await run_concurrently(
       extents.size(), kExtentsInParallel, [&](size_t extent) -> Task<Result<void>> {
         const ExtentRange range = extents[extent];
-        const ReadView view = EVAC_CO_TRY(co_await session_->prepare_read(connection_, range));
-        const HoleMap holes = EVAC_CO_TRY(co_await blocks_.find_holes(range, view));
+        const std::vector<Value> found = EVAC_CO_TRY(co_await query_extent(range));
         for (uint32_t index = 0; index < range.block_count; ++index) {
-          is_hole[blocks_.get_block_number(range, index) - first_block] = holes.is_hole[index];
+          values[blocks_.get_block_number(range, index) - first_block] = found[index];
         }
         co_return {};
       }));
 
-  std::vector<AllocationRange> ranges;
-  for (uint64_t index = 0; index < is_hole.size(); ++index) {
-    if (ranges.empty() || ranges.back().is_hole != is_hole[index])
-      ranges.push_back({0, is_hole[index]});
-    ranges.back().length += clip_to_block(bytes, first_block + index).length;
+  std::vector<Run> runs;
+  for (uint64_t index = 0; index < values.size(); ++index) {
+    if (index == 0 || values[index - 1] != values[index]) runs.push_back({0, values[index]});
+    runs.back().length += clip_to_block(bytes, first_block + index).length;
   }
-  co_return ranges;
+  co_return runs;
+}
+
+Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t offset,
+                                                                        uint64_t length) {
+  return describe_blocks<AllocationRange, bool>(
+      {offset, length}, [this](ExtentRange range) -> Task<Result<std::vector<bool>>> {
+        const ReadView view = EVAC_CO_TRY(co_await prepare_read(range));
+        co_return EVAC_CO_TRY(co_await blocks_.find_holes(range, view)).is_hole;
+      });
+}
+
+Task<Result<std::vector<ChangeRun>>> VolumeHandle::get_changes(Uuid base_uuid, uint64_t offset,
+                                                               uint64_t length) {
+  const auto base = std::ranges::find(base_snapshots_, base_uuid, &SnapshotRecord::uuid);
+  if (base == base_snapshots_.end() || base->limit > limit_) {
+    co_return make_error(ErrorCode::not_found, "volume '{}' has no earlier snapshot with uuid={}",
+                         record_.name, base_uuid);
+  }
+  co_return co_await describe_blocks<ChangeRun, BlockChange>(
+      {offset, length},
+      [&](ExtentRange range) { return blocks_.find_changes(range, base->limit, limit_); });
 }
 
 }  // namespace evac

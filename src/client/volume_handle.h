@@ -8,10 +8,17 @@ namespace evac {
 /// Implements Volume by splitting byte ranges into runs of blocks.
 class VolumeHandle final : public Volume {
  public:
-  explicit VolumeHandle(std::shared_ptr<VolumeSession> session)
+  /// With `snapshot`, the handle reads that, and `session` is read-only. `base_snapshots` are those
+  /// with which `get_changes` can compare.
+  VolumeHandle(std::shared_ptr<VolumeSession> session,
+               const std::optional<SnapshotRecord>& snapshot,
+               std::vector<SnapshotRecord> base_snapshots)
       : record_(session->get_record()),
         session_(std::move(session)),
-        blocks_(session_->get_blocks()) {
+        blocks_(session_->get_blocks()),
+        limit_(snapshot ? snapshot->limit : kHeadLimit),
+        base_snapshots_(std::move(base_snapshots)) {
+    if (snapshot) record_.size_bytes = snapshot->size_bytes;
     session_->add_connection(connection_);
   }
   VolumeHandle(const VolumeHandle&) = delete;
@@ -54,6 +61,8 @@ class VolumeHandle final : public Volume {
   }
   Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
                                                             uint64_t length) override;
+  Task<Result<std::vector<ChangeRun>>> get_changes(Uuid base_uuid, uint64_t offset,
+                                                   uint64_t length) override;
 
  private:
   using RunList = boost::container::small_vector<ByteRange, 4>;
@@ -64,6 +73,11 @@ class VolumeHandle final : public Volume {
     return session_->get_latency_reporter().measure_request(record_.id, kind, length,
                                                             std::move(request));
   }
+  Task<Result<ReadView>> prepare_read(ExtentRange range);
+  /// Describes a non-empty prefix of `bytes` as a Run for each sequence of blocks with equal
+  /// values. `query_extent(range)` returns the values of the blocks of an ExtentRange.
+  template <typename Run, typename Value, typename Query>
+  Task<Result<std::vector<Run>>> describe_blocks(ByteRange bytes, Query query_extent);
   void append_runs(ByteRange bytes, bool is_write, RunList& runs) const;
   /// `data` is the bytes of `runs`, which are then contiguous, or empty for zeros.
   Task<Result<void>> write_runs(Request& request, RunList runs, Buffer data);
@@ -84,6 +98,8 @@ class VolumeHandle final : public Volume {
   VolumeRecord record_;
   std::shared_ptr<VolumeSession> session_;
   BlockRegister& blocks_;
+  Layer limit_;
+  std::vector<SnapshotRecord> base_snapshots_;
   /// Unlinked once the handle has been closed.
   VolumeSession::Connection connection_;
   bool is_closing_ = false;

@@ -107,6 +107,8 @@ void VolumeWriter::order_before_reads(uint64_t connection_number) {
 }
 
 bool VolumeWriter::has_unfenced_write() const {
+  // A write that replaces an unknown one can be in another layer.
+  if (volume_.get_record().layers.head != Layer::base) return layers_.has_unknown_write();
   return std::ranges::any_of(std::views::values(unknown_writes_), [&](Generation generation) {
     return generation >= volume_.get_record().generation;
   });
@@ -267,6 +269,11 @@ Task<void> VolumeWriter::run_batch(uint64_t first_block_number) {
   const WriteOutcome outcome = co_await save_batch(first_block_number, *batch);
   batch->patches.clear();
   const Result<void>& result = batch->result.emplace(convert_to_result(outcome));
+  if (batch->layer_generation != Generation::none) {
+    const bool is_unknown = std::holds_alternative<WriteOutcomeUnknown>(outcome);
+    layers_.end_write(batch->layer,
+                      is_unknown ? batch->last_sent_version.get_generation() : Generation::none);
+  }
   batch->completed.notify_all();
   auto& numbers = batches_after_timeout_;
   numbers.erase(batch->sequence_number);
@@ -345,9 +352,18 @@ Task<Result<void>> VolumeWriter::send_version(uint64_t block_number, Batch& batc
     return state_.is_writing() && state_.get_generation() == generation;
   };
   // A replica that lags behind a fence would store the write, which can leave its outcome unknown.
-  if (!has_generation() || co_await blocks_.detect_fence(block_number, generation) ||
-      !has_generation()) {
+  const bool is_fenced =
+      !has_generation() || co_await blocks_.detect_fence(block_number, generation);
+  const bool needs_layer = batch.layer_generation != generation;
+  while (needs_layer && layers_.is_paused()) co_await layers_.wait_until_resumed();
+  if (is_fenced || !has_generation()) {
     co_return make_ended_generation_error(blocks_.get_volume(), generation);
+  }
+  if (needs_layer) {
+    // A snapshot can have become ready since an earlier generation.
+    if (batch.layer_generation != Generation::none) layers_.end_write(batch.layer);
+    batch.layer = layers_.start_write();
+    batch.layer_generation = generation;
   }
   std::erase_if(cached_blocks_, [&](const CachedBlock& block) {
     return block.block_number - block_number < block_count;
@@ -355,8 +371,8 @@ Task<Result<void>> VolumeWriter::send_version(uint64_t block_number, Batch& batc
   const Version version = Version::make_exclusive(generation, ++write_count_);
   const bool is_first_version = !batch.first_sent_version;
   if (is_first_version) batch.first_sent_version = version;
-  const WriteOutcome outcome =
-      co_await blocks_.write_run(block_number, block_count, version, data, batch.sequence_number);
+  const WriteOutcome outcome = co_await blocks_.write_run(block_number, block_count, version,
+                                                          batch.layer, data, batch.sequence_number);
   if (const auto* rejected = std::get_if<WriteRejected>(&outcome)) {
     if (is_first_version) batch.first_sent_version.reset();
     co_return std::unexpected(rejected->cause);

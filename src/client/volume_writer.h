@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "client/layer_tracker.h"
 #include "client/session_state_machine.h"
 #include "client/volume_session.h"
 
@@ -27,10 +28,11 @@ class VolumeWriter {
     virtual Task<Result<void>> end_generation(Generation generation) = 0;
   };
 
-  VolumeWriter(Session& session, SessionStateMachine& state, CachedVolume& volume,
-               const ClientSessionTimeouts& timeouts)
+  VolumeWriter(Session& session, SessionStateMachine& state, LayerTracker& layers,
+               CachedVolume& volume, const ClientSessionTimeouts& timeouts)
       : session_(session),
         state_(state),
+        layers_(layers),
         volume_(volume),
         blocks_(volume.get_blocks()),
         timeouts_(timeouts) {}
@@ -72,6 +74,9 @@ class VolumeWriter {
     /// The lowest and the highest version that a replica can have stored.
     std::optional<Version> first_sent_version;
     Version last_sent_version;
+    /// The layer of all its versions of `layer_generation`, which is none until the first send.
+    Layer layer = Layer::base;
+    Generation layer_generation = Generation::none;
     std::optional<Result<void>> result;
     /// Also notified when the batch enters `batches_after_timeout_`.
     Signal completed;
@@ -121,6 +126,7 @@ class VolumeWriter {
 
   Session& session_;
   SessionStateMachine& state_;
+  LayerTracker& layers_;
   const CachedVolume& volume_;
   BlockRegister& blocks_;
   const ClientSessionTimeouts& timeouts_;

@@ -20,6 +20,11 @@
 #include "controller/services/trash_service.h"
 #include "controller/services/upgrade_service.h"
 #include "controller/services/volume_usage_service.h"
+#include "controller/snapshots/layer_service.h"
+#include "controller/snapshots/mirror_service.h"
+#include "controller/snapshots/policy_service.h"
+#include "controller/snapshots/snapshot_service.h"
+#include "controller/snapshots/transfer_service.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -69,6 +74,10 @@ class Controller {
         fence_service_(state_, ownership_service_.get_sessions(), *server_),
         volume_service_(state_, *server_, options.volume_id_source),
         trash_service_(state_, *server_),
+        snapshot_service_(state_, *server_),
+        layer_service_(state_, *server_),
+        policy_service_(state_, *server_),
+        mirror_service_(state_, ownership_service_.get_sessions(), *server_),
         admin_service_(state_, *server_),
         loss_service_(state_, *server_),
         recovery_service_(state_, *server_),
@@ -78,7 +87,9 @@ class Controller {
         status_service_(state_, *server_, options, volume_usage_service_, upgrade_service_),
         revocation_service_(state_, *server_, options, status_service_.get_processes()),
         key_service_(state_, *server_, revocation_service_, options.state_directory, options.name),
-        audit_service_(state_, *server_, std::move(audit_queues)) {}
+        audit_service_(state_, *server_, std::move(audit_queues)) {
+    add_transfer_methods(state_, *server_);
+  }
   /// The handlers' tasks refer to the services, so they end first.
   ~Controller() {
     threads_.reset();
@@ -135,6 +146,10 @@ class Controller {
   FenceService fence_service_;
   VolumeService volume_service_;
   TrashService trash_service_;
+  SnapshotService snapshot_service_;
+  LayerService layer_service_;
+  PolicyService policy_service_;
+  MirrorService mirror_service_;
   AdminService admin_service_;
   LossService loss_service_;
   RecoveryService recovery_service_;

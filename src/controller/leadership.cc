@@ -8,6 +8,9 @@
 #include "controller/moves/move_scheduler.h"
 #include "controller/services/trash_service.h"
 #include "controller/services/volume_sweeper.h"
+#include "controller/snapshots/snapshot_completer.h"
+#include "controller/snapshots/snapshot_scheduler.h"
+#include "map/cluster_time.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
@@ -60,12 +63,18 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
   duties.spawn(volumes.collect_garbage());
   duties.spawn(empty_trash(controller.cache));
   duties.spawn(sweep_unsettled_volumes(controller));
+  duties.spawn(complete_snapshots(controller));
+  duties.spawn(schedule_snapshots(controller));
+  TimePoint step_time = get_now();
   for (TimePoint renewal_time = get_now();
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
     co_await sleep_for(kLeaderRenewalInterval);
     scheduler.summarize_moves(record);
     sample_growth(controller.fleet, controller.get_map(), record.growth);
     record.is_isolated = controller.fleet.get_detector().is_isolated();
+    record.cluster_time = get_cluster_time(controller.get_map()) +
+                          std::min(get_now() - step_time, kMaximumClusterTimeStep);
+    step_time = get_now();
     if (is_leader(controller, record) && co_await write_leader_record(controller, record)) {
       renewal_time = get_now();
     }
@@ -84,6 +93,7 @@ Task<void> compete_for_leadership(ControllerState& controller, VolumeService& vo
       record.growth = leader->growth;
       record.measured_bytes_per_second = leader->measured_bytes_per_second;
     }
+    record.cluster_time = get_cluster_time(controller.get_map());
     if (!co_await write_leader_record(controller, record)) {
       co_await sleep_for(kLeaderRenewalInterval);
       continue;

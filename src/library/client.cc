@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/volume_handle.h"
+#include "client/volume_transfer.h"
 #include "client/write_outcome.h"
 #include "config/client_config.h"
 #include "library/executor.h"
@@ -99,15 +100,7 @@ void submit_request(Executor& executor, ResultTask<void> request, Completion com
 
 ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
                            std::span<std::byte> destination) {
-  const auto chunks = EVAC_CO_TRY(co_await volume->handle->read_in_place(offset, destination));
-  for (const evac::Buffer& chunk : chunks) {
-    EVAC_CHECK(chunk.size() <= destination.size());
-    if (chunk.data() != destination.data()) {
-      std::ranges::copy(chunk.get_span(), destination.begin());
-    }
-    destination = destination.subspan(chunk.size());
-  }
-  co_return {};
+  co_return co_await evac::read_exactly(*volume->handle, offset, destination);
 }
 
 /// Copies the data, because a lagging replica's connection can reference it after completion.

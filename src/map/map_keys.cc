@@ -30,7 +30,8 @@ Result<Number> parse_number(std::string_view key, size_t offset) {
 
 bool is_copied_to_all_disks(std::string_view key) {
   return key == kClusterKey || key == kSettingsKey || key == kVolumeCounterKey ||
-         key.starts_with(kPurgePrefix) || key.starts_with(kRevocationPrefix);
+         key == kClusterTimeKey || key.starts_with(kPurgePrefix) ||
+         key.starts_with(kRevocationPrefix);
 }
 
 std::string make_disk_key(DiskId disk) {

@@ -26,6 +26,8 @@ inline constexpr std::string_view kVolumeCounterKey = "volume_counter";
 inline constexpr std::string_view kDeletedVolumesKey = "deleted_volumes";
 /// Each key holds a name that a volume has given up, and the disks of its first extent.
 inline constexpr std::string_view kReleasedNamePrefix = "released_names/";
+/// Holds an earlier value of LeaderRecord::cluster_time.
+inline constexpr std::string_view kClusterTimeKey = "cluster_time";
 /// Rewritten to obtain a revision that nobody else has.
 inline constexpr std::string_view kSequenceKey = "sequence";
 inline constexpr std::string_view kDiskPrefix = "disks/";

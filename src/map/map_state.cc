@@ -113,6 +113,7 @@ Result<void> MapState::apply_volume(VolumeId id, const KeyValue& change, Revisio
     name_revision = previous->name_revision;
     if (previous->holds_name()) volume_ids_.erase(previous->name);
     volumes_by_creation_.erase({previous->creation_id, id});
+    volumes_by_group_.erase({previous->snapshots.group, id});
     volumes_.erase(id);
   }
   if (!change.value) {
@@ -122,6 +123,9 @@ Result<void> MapState::apply_volume(VolumeId id, const KeyValue& change, Revisio
   const VolumeRecord& record = volumes_[id] = EVAC_TRY(decode_record<VolumeRecord>(*change.value));
   if (record.holds_name()) volume_ids_[record.name] = id;
   if (record.creation_id != Uuid()) volumes_by_creation_.emplace(record.creation_id, id);
+  if (record.holds_name() && !record.snapshots.group.empty()) {
+    volumes_by_group_.emplace(record.snapshots.group, id);
+  }
   if (record.name_revision != name_revision) {
     // A former member checks the name before it redirects a client.
     set_rename_revision(id, revision);
@@ -332,6 +336,15 @@ const VolumeRecord* MapState::find_volume(VolumeId id) const { return find_value
 const VolumeRecord* MapState::find_volume(const std::string& name) const {
   const VolumeId* id = find_value(volume_ids_, name);
   return id != nullptr ? find_volume(*id) : nullptr;
+}
+
+std::vector<VolumeId> MapState::list_group_members(const std::string& group) const {
+  std::vector<VolumeId> members;
+  for (auto element = volumes_by_group_.lower_bound({group, VolumeId::none});
+       element != volumes_by_group_.end() && element->first == group; ++element) {
+    members.push_back(element->second);
+  }
+  return members;
 }
 
 ExtentPage MapState::decode_page(ExtentId extent) const {

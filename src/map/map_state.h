@@ -96,6 +96,8 @@ class MapState {
         volumes_by_creation_.lower_bound({creation_id, VolumeId::none}),
         volumes_by_creation_.upper_bound({creation_id, VolumeId{UINT64_MAX}}));
   }
+  /// In the order of their ids; none if the group does not exist.
+  std::vector<VolumeId> list_group_members(const std::string& group) const;
   /// Returns the volumes that were renamed, deleted or restored after `revision`, and some that
   /// were before.
   auto list_renamed_volumes(Revision revision) const {
@@ -219,6 +221,7 @@ class MapState {
   /// Those that advance_revision has yet to add to the log.
   std::vector<VolumeId> unlogged_volumes_;
   std::set<std::pair<Uuid, VolumeId>> volumes_by_creation_;
+  std::set<std::pair<std::string, VolumeId>> volumes_by_group_;
 
   PageTable<Page> pages_;
   ExtentNumbers extent_numbers_;

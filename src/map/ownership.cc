@@ -1,5 +1,6 @@
 #include "map/ownership.h"
 
+#include "map/snapshot_creation.h"
 #include "runtime/runtime.h"
 
 namespace evac {
@@ -41,6 +42,12 @@ bool has_unchanged_history(const SessionState& state, const SessionToken& token)
   return state.last_claim == token.limit || succeeds_owner(state, token);
 }
 
+/// Only the session of its transfer writes to a partial, demoted or secondary volume.
+bool may_write_contents(const VolumeRecord& volume, TokenId token) {
+  return volume.transfer ? volume.transfer->token == token
+                         : volume.mirror.role == MirrorRole::primary;
+}
+
 /// The transitions of one record at one revision of the map.
 class OwnershipMachine {
  public:
@@ -50,6 +57,7 @@ class OwnershipMachine {
   OwnershipDecision operator()(const ActivateEvent& event) {
     const SessionIdentity& session = event.session;
     if (is_activated(session)) return {};
+    if (!may_write_contents(volume_, session.token.id)) return make_refusal(session);
     if (!event.is_new_token && !has_eligible_token(session)) return make_refusal(session);
     const bool is_successor =
         !session.token.predecessors.empty() && !is_last_writer(state_, session);
@@ -82,6 +90,7 @@ class OwnershipMachine {
       start_activation(session);
     }
     if (!is_activated(session)) return {SessionOutcome::superseded};
+    state_.claimed_generation = volume_.generation;
     if (state_.writer) return {};
     state_.writer = event.writer;
     state_.last_writer = session.token.id;
@@ -97,7 +106,12 @@ class OwnershipMachine {
       return may_own(event.session, false) ? OwnershipDecision{SessionOutcome::superseded}
                                            : make_refusal(event.session);
     }
-    if (event.generation == volume_.generation) raise_generation(state_.writer.has_value());
+    if (event.generation == volume_.generation) raise_own_barrier();
+    return {};
+  }
+
+  OwnershipDecision operator()(const SnapshotBarrierEvent&) {
+    raise_generation(true);
     return {};
   }
 
@@ -131,6 +145,7 @@ class OwnershipMachine {
     volume_.generation = state_.last_claim = Generation{std::to_underlying(revision_) + 1};
     // The rebuilt entries can have other members than those that were settled.
     volume_.settled_generation = Generation::none;
+    abandon_snapshot_creation(volume_);
     return {};
   }
 
@@ -146,6 +161,7 @@ class OwnershipMachine {
 
   bool may_own(const SessionIdentity& session, bool is_succession) const {
     return has_eligible_token(session) && !is_fenced_client(volume_, session.client) &&
+           may_write_contents(volume_, session.token.id) &&
            (!volume_.has_owner() || volume_.owner == session.client ||
             (is_succession && succeeds_owner(state_, session.token)));
   }
@@ -182,6 +198,13 @@ class OwnershipMachine {
     const bool stays_settled = volume_.is_settled() && !can_have_unknown_write;
     volume_.generation = get_successor(volume_.generation);
     if (stays_settled) volume_.settled_generation = volume_.generation;
+    abort_snapshot_attempt(volume_);
+  }
+
+  /// The session learns the new generation from the response, so it needs no further claim.
+  void raise_own_barrier() {
+    raise_generation(state_.writer.has_value());
+    if (state_.writer) state_.claimed_generation = volume_.generation;
   }
 
   void end_activation(bool can_have_writer) {
@@ -230,6 +253,13 @@ bool is_fenced_client(const VolumeRecord& volume, const std::string& client) {
   return std::ranges::count(volume.fences.owners, client) > 0;
 }
 
+Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy) {
+  if (!volume.has_owner()) return {};
+  return make_error(ErrorCode::fenced,
+                    "volume '{}' is in use by its owner {}; disconnect it, or {}", volume.name,
+                    volume.owner, remedy);
+}
+
 std::string describe_refusal(const VolumeRecord& volume, const std::string& client) {
   const std::string owner = volume.has_owner() ? fmt::format(" (owned by {})", volume.owner) : "";
   if (is_fenced_client(volume, client)) {
@@ -237,6 +267,13 @@ std::string describe_refusal(const VolumeRecord& volume, const std::string& clie
         "write refused: {0} is fenced from volume '{1}'{2} until an operator runs "
         "`evac volume unfence {1} {0}`",
         client, volume.name, owner);
+  }
+  if (volume.mirror.role != MirrorRole::primary) {
+    return fmt::format("write refused: volume '{}' is not a primary; see `evac mirror status`",
+                       volume.name);
+  }
+  if (const Result<void> complete = check_complete(volume); !complete) {
+    return "write refused: " + complete.error().message;
   }
   if (volume.has_owner() && volume.owner != client) {
     return fmt::format("write refused: volume '{}' is owned by {}", volume.name, volume.owner);

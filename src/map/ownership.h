@@ -20,6 +20,8 @@ SessionPhase get_session_phase(const VolumeRecord& volume);
 /// True if the session of `activation_id` may adopt the generation of `volume`.
 bool has_activation(const VolumeRecord& volume, Uuid activation_id);
 bool is_fenced_client(const VolumeRecord& volume, const std::string& client);
+/// Fails if `volume` has an owner, with a message that ends with `remedy`.
+Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy);
 /// Returns the error message for the writes of a session of `client` that must not write.
 std::string describe_refusal(const VolumeRecord& volume, const std::string& client);
 
@@ -78,8 +80,12 @@ struct EvictEvent {};
 /// ineligible, and keeps the owner.
 struct RebuildEvent {};
 
-using OwnershipEvent =
-    std::variant<ActivateEvent, ClaimEvent, BarrierEvent, ReleaseEvent, EvictEvent, RebuildEvent>;
+/// Ends the generation of a writer that has not reported for a snapshot. It keeps its activation,
+/// and claims again before its next write.
+struct SnapshotBarrierEvent {};
+
+using OwnershipEvent = std::variant<ActivateEvent, ClaimEvent, BarrierEvent, ReleaseEvent,
+                                    EvictEvent, RebuildEvent, SnapshotBarrierEvent>;
 
 /// The numeric values are part of the wire format.
 enum class SessionOutcome : uint8_t {

@@ -191,6 +191,8 @@ struct LeaderRecord {
   /// The storage servers have confirmed the map, and some controller has followed it ever since.
   bool has_confirmed_history = false;
   DataGrowth growth;
+  /// See map/cluster_time.h.
+  Duration cluster_time{};
 };
 
 /// Committed together with the cutovers that it counts.

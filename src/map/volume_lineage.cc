@@ -1,6 +1,7 @@
 #include "map/volume_lineage.h"
 
 #include "base/checksum.h"
+#include "map/snapshot_lineage.h"
 
 namespace evac {
 namespace {
@@ -57,6 +58,7 @@ bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Rev
 void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
   VolumeOrigin& origin = select_origin(volume, revision);
   origin.revision = revision;
+  merge_missed_snapshots(volume, copy, origin.revision_base);
   if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
     volume.reserved_bytes = volume.size_bytes;
   if (has_later_owner(volume, copy)) {

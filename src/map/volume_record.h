@@ -6,6 +6,7 @@
 #include "map/format3_ownership.h"
 #include "map/host_addresses.h"
 #include "map/session_state.h"
+#include "map/snapshot_records.h"
 #include "map/volume_layers.h"
 
 namespace evac {
@@ -90,6 +91,9 @@ struct VolumeRecord {
   SessionState sessions;
   VolumeFences fences;
   VolumeLayers layers;
+  SnapshotCatalog snapshots;
+  std::optional<VolumeTransfer> transfer;
+  MirrorState mirror;
 
   VolumeRebuilds rebuilds;
   Format3Ownership format3;
@@ -108,7 +112,8 @@ struct VolumeRecord {
         volume.fences.is_unconfirmed, old.host_caches, old.withdrawn_claims,
         volume.rebuilds.earlier_origins, old.host_cache_history, volume.rebuilds.preceding_claim,
         volume.fences.addition_revision, volume.fences.removal_revision, volume.sessions,
-        volume.layers, volume.extent_size_shift, volume.unknown_fields);
+        volume.layers, volume.extent_size_shift, volume.snapshots, volume.transfer, volume.mirror,
+        volume.unknown_fields);
   }
 };
 
@@ -118,5 +123,23 @@ static_assert(
             (boost::pfr::tuple_size_v<VolumeRebuilds> - 1) +
             (boost::pfr::tuple_size_v<Format3Ownership> - 1),
     "tie_fields must list every field");
+
+/// Fails while `volume` is partial.
+inline Result<void> check_complete(const VolumeRecord& volume) {
+  if (!volume.transfer) return {};
+  return make_error(ErrorCode::conflict,
+                    "volume '{}' is partial: `{}` is running or was interrupted; let it finish, or "
+                    "repeat it",
+                    volume.name, volume.transfer->command);
+}
+
+/// Fails while `volume` is a secondary.
+inline Result<void> check_not_secondary(const VolumeRecord& volume) {
+  if (volume.mirror.role != MirrorRole::secondary) return {};
+  return make_error(ErrorCode::conflict,
+                    "volume '{}' is a secondary, which only its mirror changes; read its "
+                    "snapshots, or run `evac mirror promote {}`",
+                    volume.name, volume.mirror.target);
+}
 
 }  // namespace evac

@@ -17,6 +17,10 @@ class ExportCatalog {
   /// Has the contract of VolumeClient::open_volume.
   virtual Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name,
                                                             OpenOptions options) = 0;
+  /// Returns the snapshots that precede the snapshot `path`, oldest first.
+  virtual Task<Result<std::vector<SnapshotRecord>>> list_base_snapshots(std::string /*path*/) {
+    co_return {};
+  }
   /// False once a volume that was opened under `name` has been deleted or renamed.
   virtual bool is_volume_known(const std::string& /*name*/) const { return true; }
 };

@@ -9,6 +9,7 @@ namespace evac::nbd {
 
 /// Has the form `NAME[@UUID[.LIMIT[.ID[.PREDECESSOR...]]]][:read-only]`.
 struct ExportName {
+  /// `VOLUME` or `VOLUME/SNAPSHOT`.
   std::string volume_name;
   /// With it, a client that reconnects reaches the same volume or none; see compute_volume_uuid.
   std::optional<Uuid> volume_uuid;

@@ -1,8 +1,11 @@
 #include "nbd/gateway.h"
 
 #include "base/log.h"
+#include "map/snapshots.h"
+#include "mirror/mirror_worker.h"
 #include "nbd/server.h"
 #include "protocol/client_messages.h"
+#include "protocol/snapshot_messages.h"
 #include "runtime/event_loop_thread.h"
 
 namespace evac {
@@ -33,6 +36,18 @@ class ClusterCatalog final : public nbd::ExportCatalog {
     co_return co_await client_.open_volume(std::move(name), std::move(options));
   }
 
+  Task<Result<std::vector<SnapshotRecord>>> list_base_snapshots(std::string path) override {
+    const auto [volume_name, snapshot_name] = parse_snapshot_path(path);
+    std::vector<SnapshotRecord> bases;
+    const auto listing =
+        EVAC_CO_TRY(co_await client_.get_controllers().call(ListSnapshotsRequest{volume_name}));
+    for (const SnapshotRecord& snapshot : list_ready_snapshots(listing.volumes.at(0))) {
+      if (snapshot.name == snapshot_name) co_return bases;
+      bases.push_back(snapshot);
+    }
+    co_return make_error(ErrorCode::not_found, "snapshot '{}' does not exist", path);
+  }
+
   bool is_volume_known(const std::string& name) const override {
     return client_.is_volume_known(name);
   }
@@ -61,6 +76,13 @@ Error run_gateway(const TransportSecurity& security, const GatewayOptions& optio
   if (!status) return status.error();
   log_message(LogLevel::info, "gateway listening: address={} thread_count={}",
               options.listen_address, thread_count);
+  // A pull then delays neither the NBD clients nor the registry.
+  const std::jthread mirror_thread([&] {
+    EventLoop mirror_loop;
+    VolumeClient client(network, {.controllers = options.client.controllers, .io_timeout = 2min},
+                        binding);
+    mirror_loop.run(run_mirrors(client));
+  });
   loop.run(registry.run());
   std::unreachable();
 }

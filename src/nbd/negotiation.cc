@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "map/snapshots.h"
 #include "nbd/export_name.h"
 #include "protocol/access.h"
 #include "runtime/runtime.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kMaximumOptionSize = 64 * kKiB;
 constexpr size_t kExportNamePaddingSize = 124;
 constexpr std::string_view kAllocationContext = "base:allocation";
+constexpr std::string_view kBitmapContextPrefix = "qemu:dirty-bitmap:";
 
 template <typename Message>
 std::string encode(const Message& message) {
@@ -116,7 +118,7 @@ Task<Result<std::string>> Negotiation::receive_export_request(ExportCatalog& cat
         break;
       case Option::list_meta_context:
       case Option::set_meta_context:
-        negotiate_meta_contexts(data);
+        co_await negotiate_meta_contexts(data, catalog);
         break;
       default:
         queue_error(OptionReply::error_unsupported,
@@ -144,8 +146,9 @@ Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
   }
   EVAC_CO_TRY(co_await send_output());
   if (!volume || option_ == Option::info) co_return std::nullopt;
-  co_return SessionFeatures{.has_structured_replies = has_structured_replies_,
-                            .has_allocation_context = allocation_export_name_ == export_name_};
+  SessionFeatures features = context_export_name_ == export_name_ ? contexts_ : SessionFeatures();
+  features.has_structured_replies = has_structured_replies_;
+  co_return features;
 }
 
 OpenOptions Negotiation::get_open_options(std::string host) const {
@@ -182,7 +185,7 @@ Result<void> Negotiation::authorize_export(std::string_view name) const {
     return make_error(ErrorCode::permission_denied, "permission denied: role={} cannot use NBD",
                       identity_->role);
   }
-  return check_volume_access(identity_, name);
+  return check_volume_access(identity_, parse_snapshot_path(name).volume_name);
 }
 
 Task<Result<std::string>> Negotiation::receive_option() {
@@ -232,27 +235,53 @@ Task<void> Negotiation::list_exports(ExportCatalog& catalog) {
   queue_reply(OptionReply::acknowledgement);
 }
 
-void Negotiation::negotiate_meta_contexts(std::string_view data) {
+Task<void> Negotiation::negotiate_meta_contexts(std::string_view data, ExportCatalog& catalog) {
   const bool is_listing = option_ == Option::list_meta_context;
-  if (!is_listing) allocation_export_name_.reset();
+  if (!is_listing) contexts_ = {};
   if (!is_listing && !has_structured_replies_) {
-    return queue_error(OptionReply::error_invalid, "metadata contexts need structured replies");
+    co_return queue_error(OptionReply::error_invalid, "metadata contexts need structured replies");
   }
   OptionParser parser(data);
   const std::string_view name = parser.take_string();
   const size_t query_count = parser.take_integer<Uint32>();
-  bool is_matched = is_listing && query_count == 0;
-  for (size_t index = 0; index < query_count && parser.is_valid(); ++index) {
-    const std::string_view query = parser.take_string();
-    is_matched |= query == kAllocationContext || (is_listing && query == "base:");
-  }
+  std::vector<std::string_view> queries;
+  while (queries.size() < query_count && parser.is_valid()) queries.push_back(parser.take_string());
   if (!parser.is_complete()) {
-    return queue_error(OptionReply::error_invalid, describe_malformed_option(option_, data));
+    co_return queue_error(OptionReply::error_invalid, describe_malformed_option(option_, data));
   }
-  if (is_matched) {
-    if (!is_listing) allocation_export_name_ = name;
-    const Uint32 context_id = is_listing ? 0 : kAllocationContextId;
-    queue_reply(OptionReply::meta_context, encode(context_id).append(kAllocationContext));
+  const auto is_matched = [&](std::string_view context) {
+    return (is_listing && queries.empty()) ||
+           std::ranges::any_of(queries, [&](std::string_view query) {
+             return query == context ||
+                    (is_listing && query.ends_with(':') && context.starts_with(query));
+           });
+  };
+  std::vector<SnapshotRecord> bases;
+  const std::string path = parse_export_name(name).volume_name;
+  const bool is_bitmap_queried =
+      (is_listing && queries.empty()) || std::ranges::any_of(queries, [](std::string_view query) {
+        return query.starts_with("qemu:");
+      });
+  if (is_bitmap_queried && !parse_snapshot_path(path).snapshot_name.empty() &&
+      authorize_export(path)) {
+    Result<std::vector<SnapshotRecord>> listed = co_await catalog.list_base_snapshots(path);
+    if (!listed) co_return queue_error(OptionReply::error_unknown_export, listed.error().message);
+    bases = *std::move(listed);
+  }
+  SessionFeatures contexts{.has_allocation_context = is_matched(kAllocationContext)};
+  const auto queue_context = [&](size_t id, std::string_view context) {
+    queue_reply(OptionReply::meta_context, encode(Uint32(is_listing ? 0 : id)).append(context));
+  };
+  if (contexts.has_allocation_context) queue_context(kAllocationContextId, kAllocationContext);
+  for (const SnapshotRecord& base : bases) {
+    const std::string context = std::string(kBitmapContextPrefix) + base.name;
+    if (!is_matched(context)) continue;
+    queue_context(kFirstBitmapContextId + contexts.bitmap_bases.size(), context);
+    contexts.bitmap_bases.push_back(base.uuid);
+  }
+  if (!is_listing) {
+    contexts_ = std::move(contexts);
+    context_export_name_ = name;
   }
   queue_reply(OptionReply::acknowledgement);
 }

@@ -43,7 +43,7 @@ class Negotiation {
   /// Sets `export_name_`; returns false if `data` is malformed.
   bool parse_export_request(std::string_view data);
   Task<void> list_exports(ExportCatalog& catalog);
-  void negotiate_meta_contexts(std::string_view data);
+  Task<void> negotiate_meta_contexts(std::string_view data, ExportCatalog& catalog);
   void describe_export(const Volume& volume);
   bool require_empty_data(std::string_view data);
 
@@ -62,8 +62,9 @@ class Negotiation {
   std::string export_name_;
   bool omits_padding_ = false;
   bool has_structured_replies_ = false;
-  /// The export for which the client selected "base:allocation".
-  std::optional<std::string> allocation_export_name_;
+  /// The selected metadata contexts, which apply only to the export `context_export_name_`.
+  SessionFeatures contexts_;
+  std::string context_export_name_;
 };
 
 }  // namespace evac::nbd

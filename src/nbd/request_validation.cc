@@ -76,7 +76,8 @@ Result<void> validate_request(const Request& request, const Volume& volume,
                       "flush rejected: offset={} and length={} must be 0", request.offset.value(),
                       request.length.value());
   }
-  if (request.get_command() == Command::block_status && !features.has_allocation_context) {
+  if (request.get_command() == Command::block_status && !features.has_allocation_context &&
+      features.bitmap_bases.empty()) {
     return make_error(ErrorCode::invalid_argument,
                       "block-status rejected: the client did not select base:allocation");
   }

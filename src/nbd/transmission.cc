@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "client/write_outcome.h"
+#include "nbd/block_status.h"
 #include "nbd/request_validation.h"
 #include "nbd/write_replies.h"
 #include "net/stream_reader.h"
@@ -258,8 +259,9 @@ class Session {
       case Command::block_status:
         co_await write_order_->order_read(volume_, request.offset, request.length);
         co_await write_order_->wait_for_closed_writers(request.offset, request.length);
-        co_return send_allocation(request,
-                                  co_await volume_.get_allocation(request.offset, request.length));
+        co_return send_block_status(
+            request,
+            co_await query_block_status(volume_, features_, request.offset, request.length));
       case Command::flush:
         // Every acknowledged write is durable already.
         co_return send_status(request, co_await write_order_->take_reported_error());
@@ -359,18 +361,22 @@ class Session {
     for (const Buffer& chunk : owner->first) writer_.append_buffer({owner, chunk.get_span()});
   }
 
-  void send_allocation(const Request& request, const Result<std::vector<AllocationRange>>& ranges) {
-    if (!ranges) return report_failure(request, ranges.error());
-    std::vector<BlockDescriptor> descriptors;
-    for (const AllocationRange& range : *ranges) {
-      descriptors.push_back({.length = static_cast<uint32_t>(range.length),
-                             .state = range.is_hole ? kZeroHoleState : 0});
-      if ((request.flags & kRequestOneFlag) != 0) break;
+  void send_block_status(const Request& request,
+                         const Result<std::vector<ContextStatus>>& contexts) {
+    if (!contexts) return report_failure(request, contexts.error());
+    for (const ContextStatus& context : *contexts) {
+      std::span<const BlockDescriptor> descriptors = context.descriptors;
+      if ((request.flags & kRequestOneFlag) != 0) descriptors = descriptors.first(1);
+      const std::span<const std::byte> bytes = std::as_bytes(descriptors);
+      ChunkHeader header{.type = std::to_underlying(ChunkType::block_status),
+                         .cookie = request.cookie,
+                         .length = static_cast<uint32_t>(sizeof(Uint32) + bytes.size())};
+      // Only the last chunk completes the request.
+      if (&context != &contexts->back()) header.flags = 0;
+      send_reply_header(get_bytes(header));
+      writer_.append_copy(get_bytes(Uint32(context.id)));
+      writer_.append_copy(bytes);
     }
-    const std::span<const std::byte> bytes = std::as_bytes(std::span(descriptors));
-    send_chunk_header(request, ChunkType::block_status, sizeof(Uint32) + bytes.size());
-    writer_.append_copy(get_bytes(Uint32(kAllocationContextId)));
-    writer_.append_copy(bytes);
   }
 
   /// Many clients discard the message of an error reply, so it is also logged.

@@ -13,6 +13,8 @@ namespace evac::nbd {
 struct SessionFeatures {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  /// The base snapshots of the selected dirty bitmaps, in the order of their context ids.
+  std::vector<Uuid> bitmap_bases;
 };
 
 /// What a session needs from its server, besides the stream.

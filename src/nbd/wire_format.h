@@ -112,8 +112,11 @@ struct BlockSizeInfo {
   Uint32 maximum = 0;
 };
 
-/// The id that this server gives to its only metadata context, "base:allocation".
+/// The id that this server gives to the metadata context "base:allocation".
 inline constexpr uint32_t kAllocationContextId = 1;
+/// The selected "qemu:dirty-bitmap:" contexts have consecutive ids from this one.
+inline constexpr uint32_t kFirstBitmapContextId = 2;
+inline constexpr uint32_t kDirtyState = 1;
 
 // Transmission phase.
 

@@ -25,6 +25,8 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::release_volume:
     case Method::activate_session:
     case Method::raise_barrier:
+    case Method::watch_layers:
+    case Method::report_layer:
       return is_writer;
     case Method::offer_entry:
     case Method::replace_replica:
@@ -40,6 +42,8 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::lookup_extents:
     case Method::report_latency:
     case Method::list_volumes:
+    case Method::list_snapshots:
+    case Method::hold_snapshots:
       return is_volume_user;
     case Method::lookup_disks:
     case Method::repair_block:
@@ -65,6 +69,11 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::watch_revocations:
     case Method::report_process:
       return is_storage || role == kGatewayRole;
+    case Method::begin_pull:
+    case Method::finish_pull:
+    case Method::report_mirror:
+    case Method::grow_volume:
+      return is_operator || role == kGatewayRole;
     case Method::resolve_extent:
       return is_writer || is_controller;
     case Method::synchronize:
@@ -126,7 +135,8 @@ Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,
 Result<void> CommitRateLimiter::admit_request(const RpcPeer& peer, uint16_t method) {
   constexpr std::array kLimitedMethods = {Method::open_volume,    Method::claim_volume,
                                           Method::release_volume, Method::activate_session,
-                                          Method::raise_barrier,  Method::replace_replica};
+                                          Method::raise_barrier,  Method::replace_replica,
+                                          Method::report_layer,   Method::hold_snapshots};
   if (!is_restricted(peer.identity) || std::ranges::count(kLimitedMethods, Method{method}) == 0) {
     return {};
   }

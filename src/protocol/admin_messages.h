@@ -32,6 +32,8 @@ struct CreateVolumeRequest {
   bool is_reserved = false;
   /// Absent for the size that suits the volume and the disks.
   std::optional<uint32_t> extent_blocks;
+  /// Makes the volume partial from the start.
+  std::optional<VolumeTransfer> transfer;
 };
 
 struct GrowVolumeRequest {

@@ -70,6 +70,13 @@ enum class Method : uint16_t {
   report_sessions = 222,
   raise_barrier = 223,
   list_revoked_serials = 230,
+  report_layer = 240,
+  list_snapshots = 241,
+  begin_pull = 242,
+  finish_pull = 243,
+  report_mirror = 244,
+  /// See is_long_poll.
+  watch_layers = 60000,
 
   // Served by controllers, for operators.
   create_volume = 300,
@@ -107,6 +114,15 @@ enum class Method : uint16_t {
   list_volume_statistics = 403,
   list_volume_usage = 410,
   reserve_volume = 411,
+  create_snapshot = 420,
+  delete_snapshots = 421,
+  lock_snapshots = 422,
+  hold_snapshots = 423,
+  set_snapshot_policy = 424,
+  set_group = 425,
+  begin_transfer = 426,
+  finish_transfer = 427,
+  set_mirror_role = 428,
   finish_upgrade = 580,
 };
 

@@ -103,6 +103,9 @@ struct VolumeStatistics {
   RequestStatistics reads;
   RequestStatistics writes;
   uint64_t stalled_count = 0;
+  uint64_t snapshot_count = 0;
+  /// The data that only snapshots retain, before replication.
+  uint64_t snapshot_bytes = 0;
 };
 
 struct ListVolumeStatisticsRequest {

@@ -206,6 +206,8 @@ struct ShowVolumeRequest {
     /// Before replication, and without the extents of which no replica answered.
     uint64_t used_bytes = 0;
     uint64_t unreachable_extent_count = 0;
+    /// The data that only snapshots retain, which `used_bytes` omits.
+    uint64_t snapshot_bytes = 0;
   };
 
   VolumeId volume = VolumeId::none;

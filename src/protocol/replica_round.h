@@ -20,14 +20,15 @@ class ReplicaRound {
   /// `observed` must outlive the round.
   ReplicaRound(DiskDirectory& directory, ExtentId extent, const ObservedEntry& observed,
                Generation generation = Generation::none,
-               const std::optional<ObservedName>& volume_name = {})
+               const std::optional<ObservedName>& volume_name = {}, Layer limit = kHeadLimit)
       : directory_(directory),
         entry_(observed.entry),
-        header_{DiskId::none,      extent,     observed.entry.epoch,
-                observed.revision, generation, volume_name} {}
+        header_{DiskId::none, extent, observed.entry.epoch, observed.revision, generation,
+                volume_name,  limit} {}
 
   /// Fills in the header of `request` and sends it. `on_response(Response&)` is called unless the
-  /// request fails or is refused as stale. See RpcClient::call for `destination`.
+  /// request fails, is refused as stale, or has a limit that the replica does not know. See
+  /// RpcClient::call for `destination`.
   template <typename Request, typename Callback>
   void send(DiskId disk, Request request, Callback on_response,
             std::span<std::byte> destination = {}) {
@@ -42,6 +43,10 @@ class ReplicaRound {
     return progress_.wait_until(deadline);
   }
   void record_failure(DiskId disk, Error error);
+  /// The replica can have reclaimed versions that the snapshot reads.
+  void record_missing_boundary(DiskId disk) {
+    record_failure(disk, {ErrorCode::unavailable, "its view of the map lacks the snapshot"});
+  }
   /// Abandons the pending requests and forgets the failures, so that another phase can start.
   void abandon_requests();
   void notify_progress() { progress_.notify_all(); }
@@ -69,6 +74,9 @@ class ReplicaRound {
     progress_.notify_all();
     if (!response) {
       record_failure(disk, std::move(response).error());
+    } else if (!response->status.is_stale && header_.limit != kHeadLimit &&
+               !response->status.has_boundary) {
+      record_missing_boundary(disk);
     } else if (!response->status.is_stale) {
       on_response(*response);
     } else if (!redirect_ || response->status.newer_entry) {

@@ -16,9 +16,19 @@ struct VolumeTally {
   VolumeId volume = VolumeId::none;
   uint64_t block_count = 0;
   uint32_t extent_count = 0;
-  /// The data blocks that only snapshots can read, which `block_count` omits.
+  /// The versions below the heads, which `block_count` omits.
   uint64_t retained_block_count = 0;
+  /// With its retained versions.
+  uint64_t largest_extent_block_count = 0;
 };
+
+inline void add_tally(VolumeTally& total, const VolumeTally& part) {
+  total.block_count += part.block_count;
+  total.extent_count += part.extent_count;
+  total.retained_block_count += part.retained_block_count;
+  total.largest_extent_block_count =
+      std::max(total.largest_extent_block_count, part.largest_extent_block_count);
+}
 
 /// Asks a shard for the data blocks of the extents for which it is responsible. Of each extent,
 /// that is one member outside `unavailable_disks`, on which all shards agree.
@@ -30,6 +40,8 @@ struct MeasureVolumesRequest {
   Revision map_revision = Revision::none;
   /// Sorted.
   std::vector<DiskId> unavailable_disks;
+  /// Unless it is none, the response has no other volume.
+  VolumeId volume = VolumeId::none;
 };
 
 struct VolumeUsage {
@@ -38,6 +50,8 @@ struct VolumeUsage {
   /// Before replication, and without the extents of which no replica answered.
   uint64_t used_bytes = 0;
   uint32_t unreachable_extent_count = 0;
+  /// The data that only snapshots retain, which `used_bytes` omits.
+  uint64_t snapshot_bytes = 0;
 };
 
 using VolumeUsageTable = std::map<VolumeId, VolumeUsage>;

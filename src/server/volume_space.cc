@@ -23,17 +23,18 @@ DiskId select_counting_member(const ExtentEntry& entry, std::span<const DiskId> 
 }
 
 std::vector<VolumeTally> measure_volumes(const ShardState& shard,
-                                         std::span<const DiskId> unavailable_disks) {
+                                         const MeasureVolumesRequest& request) {
   boost::unordered_flat_map<VolumeId, VolumeTally> totals;
   for (const auto& disk : shard.disks.get_hosted_disks()) {
     if (!disk->is_serving()) continue;
     for (const auto& [extent, replica] : disk->replicas) {
-      if (select_counting_member(replica->entry, unavailable_disks) != disk->id) continue;
-      VolumeTally& total = totals.try_emplace(extent.volume, extent.volume).first->second;
+      if (request.volume != VolumeId::none && extent.volume != request.volume) continue;
+      if (select_counting_member(replica->entry, request.unavailable_disks) != disk->id) continue;
       const ExtentSummary summary = disk->store->get_summary(extent);
-      total.block_count += summary.data_block_count;
-      total.retained_block_count += summary.retained.data_block_count;
-      ++total.extent_count;
+      const uint64_t retained_count = summary.retained.data_block_count;
+      add_tally(totals.try_emplace(extent.volume, extent.volume).first->second,
+                {extent.volume, summary.data_block_count, 1, retained_count,
+                 summary.data_block_count + retained_count});
     }
   }
   std::vector<VolumeTally> tallies;
@@ -114,7 +115,7 @@ void add_volume_space_service(ShardState& shard, RpcServer& server) {
       [&shard](const MeasureVolumesRequest& request) -> Task<Result<std::vector<VolumeTally>>> {
         // An older view miscounts only the extents that have just been created or moved.
         std::ignore = co_await shard.view.wait_for_revision(request.map_revision);
-        co_return measure_volumes(shard, request.unavailable_disks);
+        co_return measure_volumes(shard, request);
       });
   server.add_handler<CheckReservationRequest>(
       [&shard](const CheckReservationRequest& request)

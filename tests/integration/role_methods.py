@@ -16,12 +16,13 @@ VOLUME_METHODS = {
     "await_read_start", "cancel_read", "repair_block", "release_volume", "raise_barrier",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
     "resolve_block", "resolve_extent", "activate_session", "list_revoked_serials",
-    "reserve_version", "write_shared_range", "lease_space",
+    "reserve_version", "write_shared_range", "lease_space", "watch_layers", "report_layer",
+    "list_snapshots", "hold_snapshots",
 }
 WRITER_METHODS = {
     "write_block", "claim_volume", "replace_replica", "offer_entry", "release_volume",
     "raise_barrier", "write_range", "resolve_extent", "activate_session",
-    "reserve_version", "write_shared_range", "lease_space",
+    "reserve_version", "write_shared_range", "lease_space", "watch_layers", "report_layer",
 }
 SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
@@ -43,7 +44,9 @@ PERMITTED_METHODS = {
     "prometheus": MONITOR_METHODS,
     "alice": VOLUME_METHODS,
     "backup": VOLUME_METHODS - WRITER_METHODS,
-    "gateway-0": VOLUME_METHODS | SERVER_METHODS,
+    "gateway-0": VOLUME_METHODS | SERVER_METHODS | {
+        "begin_pull", "finish_pull", "report_mirror", "grow_volume",
+    },
     "storage-0": SHARD_METHODS | SERVER_METHODS | {
         "get_table", "lookup_disks", "synchronize", "repair_block", "replace_replica",
         "offer_entry", "list_revoked_serials",

@@ -36,7 +36,7 @@ def test_volume_is_created_grown_and_deleted(module_cluster):
     module_cluster.run("volume", "create", "status", "--size", "1MiB", "--shared")
     grown = module_cluster.run_json("volume", "grow", "status", "--size", "3MiB")
     assert (grown["size_bytes"], grown["shared"]) == (3 * MIB, True)
-    usage = {"used_bytes": 0, "unreachable_extents": 0}
+    usage = {"used_bytes": 0, "unreachable_extents": 0, "snapshot_count": 0, "snapshot_bytes": 0}
     assert grown | usage in module_cluster.run_json("volume", "list")
     assert module_cluster.connect("status").get_size() == 3 * MIB
     assert len(set(module_cluster.locate_block("status", 47)["disks"])) == 3

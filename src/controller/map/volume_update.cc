@@ -22,6 +22,11 @@ Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id) {
   return make_error(ErrorCode::not_found, "volume={} was deleted", id);
 }
 
+Result<void> check_no_group(const MapState& state, const std::string& name) {
+  if (state.list_group_members(name).empty()) return {};
+  return make_error(ErrorCode::already_exists, "a group is named '{}'", name);
+}
+
 Task<Result<Revision>> update_volume(GroupCommitter& committer, VolumeId id, VolumeEditor edit) {
   co_return co_await committer.update(
       [&](const MapState& state, Transaction& transaction) -> Result<void> {

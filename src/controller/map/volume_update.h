@@ -14,6 +14,9 @@ Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id,
 /// Returns ErrorCode::not_found unless the volume is ready.
 Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id);
 
+/// Groups and volumes share one namespace.
+Result<void> check_no_group(const MapState& state, const std::string& name);
+
 /// Edits a volume's record, and can add events to the transaction.
 using VolumeEditor = std::function<Result<void>(VolumeRecord&, Transaction&)>;
 

@@ -133,6 +133,13 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
   return std::nullopt;
 }
 
+/// True if a snapshot or a transfer waits for a sweep of the volume, which needs all members.
+bool awaits_sweep(const MapState& state, VolumeId id) {
+  const VolumeRecord* volume = state.find_volume(id);
+  return volume != nullptr && !volume->is_settled() &&
+         (volume->snapshots.creation || (volume->transfer && volume->has_owner()));
+}
+
 /// True if the transition was cancelled, or replaces a member that refuses a client's writes.
 bool is_client_transition(const ExtentEntry& entry) {
   return entry.next == entry.current ||
@@ -225,6 +232,8 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
   std::optional<MoveKind> kind;
   if (count_disks(fleet, entry.current, is_absent) > 0) {
     kind = find_repair_kind(fleet, settings, extent, entry);
+    if (!kind && online_count >= kMajority && awaits_sweep(state, extent.volume))
+      kind = MoveKind::early_repair;
     // Writes that went to a target which has since failed must not wait for the grace period.
     if (online_count <= 1 && (kind || entry.is_moving())) kind = MoveKind::repair;
   } else {

@@ -3,13 +3,16 @@
 #include <fmt/ranges.h>
 
 #include "config/units.h"
+#include "map/snapshots.h"
 #include "protocol/admin_messages.h"
 #include "protocol/certificate_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/key_messages.h"
 #include "protocol/loss_messages.h"
 #include "protocol/maintenance_messages.h"
+#include "protocol/mirror_messages.h"
 #include "protocol/recovery_messages.h"
+#include "protocol/snapshot_messages.h"
 #include "protocol/space_messages.h"
 #include "protocol/storage_messages.h"
 #include "protocol/trash_messages.h"
@@ -25,6 +28,11 @@ std::string describe_targets(const std::vector<MaintenanceTarget>& targets) {
   std::vector<std::string> texts(targets.size());
   std::ranges::transform(targets, texts.begin(), describe_target);
   return fmt::to_string(fmt::join(texts, " "));
+}
+
+std::string describe_retention(const SnapshotOptions& options) {
+  return fmt::format("keep={} lock={}", format_exact_duration(options.keep_duration),
+                     format_exact_duration(options.lock_duration));
 }
 
 /// Has one overload for each request type.
@@ -69,6 +77,44 @@ class Describer {
   }
   Description operator()(const ReserveVolumeRequest& request) const {
     return {request.is_reserved ? "volume reserve" : "volume unreserve", get_name(request.volume)};
+  }
+  Description operator()(const CreateSnapshotRequest& request) const {
+    return {"snapshot create", request.target,
+            fmt::format("snapshot={} {}", request.name, describe_retention(request.options))};
+  }
+  Description operator()(const DeleteSnapshotsRequest& request) const {
+    return describe_snapshots("snapshot delete", request.snapshots, "");
+  }
+  Description operator()(const LockSnapshotsRequest& request) const {
+    return describe_snapshots("snapshot lock", request.snapshots,
+                              " for=" + format_exact_duration(request.duration));
+  }
+  Description operator()(const HoldSnapshotsRequest& request) const {
+    return describe_snapshots(request.is_release ? "snapshot release" : "snapshot hold",
+                              request.snapshots, " hold=" + request.hold);
+  }
+  Description operator()(const SetSnapshotPolicyRequest& request) const {
+    if (request.period == 0s)
+      return {"snapshot policy remove", request.target, "policy=" + request.name};
+    return {
+        "snapshot policy set", request.target,
+        fmt::format("policy={} every={} {}", request.name, format_exact_duration(request.period),
+                    describe_retention(request.options))};
+  }
+  Description operator()(const SetGroupRequest& request) const {
+    return {request.volumes.empty() ? "group delete" : "group create", request.name,
+            fmt::to_string(fmt::join(request.volumes, " "))};
+  }
+  Description operator()(const SetMirrorRoleRequest& request) const {
+    constexpr std::array kActions = {"mirror promote", "mirror demote", "mirror start"};
+    const size_t index = std::to_underlying(request.role);
+    return {index < kActions.size() ? kActions[index] : "mirror", request.target, request.source};
+  }
+  Description operator()(const BeginTransferRequest& request) const {
+    return {"begin transfer", get_name(request.volume), request.transfer.command};
+  }
+  Description operator()(const FinishTransferRequest& request) const {
+    return {"finish transfer", get_name(request.volume)};
   }
   Description operator()(const StartMaintenanceRequest& request) const {
     return {request.is_check_only ? "maintenance check" : "maintenance start", "",
@@ -150,6 +196,19 @@ class Describer {
     return volume != nullptr ? volume->name : fmt::format("(id {})", id);
   }
 
+  Description describe_snapshots(std::string action,
+                                 const std::vector<SnapshotReference>& snapshots,
+                                 std::string_view suffix) const {
+    if (snapshots.empty()) return {std::move(action)};
+    const auto [id, uuid] = snapshots.front();
+    const VolumeRecord* volume = state_.find_volume(id);
+    const SnapshotRecord* snapshot = volume != nullptr ? find_snapshot(*volume, uuid) : nullptr;
+    return {std::move(action), get_name(id),
+            fmt::format("snapshot={} volume_count={}{}",
+                        snapshot != nullptr ? snapshot->name : fmt::format("{}", uuid),
+                        snapshots.size(), suffix)};
+  }
+
   const MapState& state_;
 };
 
@@ -173,6 +232,8 @@ std::optional<AuditClass> classify_method(Method method) {
     case Method::open_volume:
     case Method::claim_volume:
     case Method::set_disk_risk:
+    // Each pull of a mirror moves a hold.
+    case Method::hold_snapshots:
       return AuditClass::access;
     case Method::get_status:
     case Method::list_audit:
@@ -188,6 +249,7 @@ std::optional<AuditClass> classify_method(Method method) {
     case Method::list_volume_usage:
     case Method::plan_evacuation:
     case Method::show_volume:
+    case Method::watch_layers:
       return std::nullopt;
     default:
       if (method < Method::create_volume) return std::nullopt;
@@ -203,8 +265,10 @@ RequestDescription describe_request(const MapState& state, Method method, std::s
       EndMaintenanceRequest, RevokeCertificatesRequest, AcceptLossRequest, ChangeDisksRequest,
       SetDiskRiskRequest, UpdateSettingsRequest, BackupMapRequest, RestoreMapRequest,
       ReconcileMapRequest, RotateKeyRequest, FinishUpgradeRequest, ForgetProcessRequest,
-      AddDiskRequest, AcceptSalvageRequest, AcceptBlockLossRequest, InjectFaultsRequest>(
-      state, method, body.size() <= kMaximumDecodedSize ? body : "");
+      AddDiskRequest, AcceptSalvageRequest, AcceptBlockLossRequest, InjectFaultsRequest,
+      CreateSnapshotRequest, DeleteSnapshotsRequest, LockSnapshotsRequest, HoldSnapshotsRequest,
+      SetSnapshotPolicyRequest, SetGroupRequest, BeginTransferRequest, FinishTransferRequest,
+      SetMirrorRoleRequest>(state, method, body.size() <= kMaximumDecodedSize ? body : "");
 }
 
 }  // namespace evac

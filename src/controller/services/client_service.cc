@@ -1,5 +1,6 @@
 #include "controller/services/client_service.h"
 
+#include "map/snapshots.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -87,7 +88,7 @@ Task<Result<ListVolumesRequest::Response>> ClientService::list_volumes(
   ListVolumesRequest::Response response{*state.get_cluster(), {}, state.get_revision()};
   for (const auto& [id, volume] : state.get_volumes()) {
     if (volume.state == VolumeState::ready && check_volume_access(peer->identity, volume.name)) {
-      response.volumes.push_back(volume);
+      response.volumes.push_back(omit_snapshot_details(volume));
     }
   }
   std::ranges::sort(response.volumes, {}, &VolumeRecord::name);

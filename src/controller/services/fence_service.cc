@@ -3,6 +3,7 @@
 #include "controller/map/volume_update.h"
 #include "controller/services/fence_wait.h"
 #include "controller/services/record_wait.h"
+#include "controller/services/volume_usage_service.h"
 
 namespace evac {
 namespace {
@@ -40,6 +41,16 @@ Task<Result<ShowVolumeRequest::Response>> FenceService::show_volume(
   ShowVolumeRequest::Response response{
       EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume)),
       sessions_.list_connections(request.volume)};
+  if (response.volume.layers.head != Layer::base) {
+    // The stored size of an extent does not tell the heads from the retained versions.
+    const VolumeTally tally = co_await measure_volume(controller_, request.volume);
+    const VolumeUsage usage =
+        convert_to_usage(tally, controller_.get_map().get_extent_count(request.volume));
+    response.used_bytes = usage.used_bytes;
+    response.unreachable_extent_count = usage.unreachable_extent_count;
+    response.snapshot_bytes = usage.snapshot_bytes;
+    co_return response;
+  }
   EVAC_CO_TRY(co_await run_concurrently(
       controller_.get_map().get_extent_count(request.volume), kExtentsInParallel,
       [&](size_t index) -> Task<Result<void>> {

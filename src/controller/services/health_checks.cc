@@ -12,6 +12,7 @@
 #include "controller/services/maintenance_service.h"
 #include "controller/services/missing_logs.h"
 #include "controller/services/placement_status.h"
+#include "controller/snapshots/snapshot_checks.h"
 
 namespace evac {
 namespace {
@@ -198,6 +199,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_maintenance(controller.get_map(), checks);
   check_telemetry(controller.fleet, checks);
   check_stalled_clients(controller, checks);
+  check_snapshots(controller.get_map(), checks);
   return checks;
 }
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "controller/map/volume_update.h"
 #include "controller/services/fence_wait.h"
+#include "map/snapshots.h"
 #include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
 
@@ -257,7 +258,7 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
     std::optional<VolumeRecord>& record = response.volumes.emplace_back();
     if (volume != nullptr && volume->state == VolumeState::ready &&
         check_volume_access(peer->identity, volume->name)) {
-      record = *volume;
+      record = omit_snapshot_details(*volume);
       challenger_.answer_challenge(*volume, report_time);
     }
   }

@@ -3,6 +3,7 @@
 #include "controller/services/cluster_status.h"
 #include "controller/services/health_checks.h"
 #include "controller/services/process_checks.h"
+#include "map/snapshots.h"
 #include "net/tls/certificate_registry.h"
 
 namespace evac {
@@ -82,8 +83,10 @@ Task<Result<ListVolumeStatisticsRequest::Response>> StatusService::list_volume_s
   std::vector<VolumeStatistics> volumes;
   for (const auto& [id, record] : controller_.get_map().get_volumes()) {
     if (record.state != VolumeState::ready) continue;
-    volumes.push_back({record.name, record.size_bytes,
-                       usage->contains(id) ? usage->at(id).used_bytes : 0, record.reserved_bytes});
+    const VolumeUsage used = usage->contains(id) ? usage->at(id) : VolumeUsage();
+    volumes.push_back({record.name, record.size_bytes, used.used_bytes, record.reserved_bytes});
+    volumes.back().snapshot_count = count_ready_snapshots(record);
+    volumes.back().snapshot_bytes = used.snapshot_bytes;
     controller_.latency.get_traffic().summarize_volume(id, volumes.back());
   }
   const auto get_rank = [](const VolumeStatistics& volume) {

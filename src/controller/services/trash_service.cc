@@ -8,9 +8,12 @@
 #include "controller/services/record_wait.h"
 #include "controller/services/released_names.h"
 #include "controller/services/session_table.h"
+#include "map/cluster_time.h"
 #include "map/names.h"
 #include "map/ownership.h"
 #include "map/purge_record.h"
+#include "map/snapshot_creation.h"
+#include "map/snapshots.h"
 
 namespace evac {
 namespace {
@@ -34,13 +37,6 @@ std::unexpected<Error> make_purged_error(VolumeId id) {
   return make_error(ErrorCode::not_found, "volume={} has been purged", id);
 }
 
-Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy) {
-  if (!volume.has_owner()) return {};
-  return make_error(ErrorCode::fenced,
-                    "volume '{}' is in use by its owner {}; disconnect it, or {}", volume.name,
-                    volume.owner, remedy);
-}
-
 Result<void> assign_name(Transaction& transaction, const ControllerState& controller,
                          VolumeRecord& volume, const std::string& name) {
   EVAC_TRY(validate_name("volume", name, kMaximumVolumeNameLength));
@@ -48,6 +44,7 @@ Result<void> assign_name(Transaction& transaction, const ControllerState& contro
   if (state.find_volume(name) != nullptr) {
     return make_error(ErrorCode::already_exists, "volume '{}' already exists", name);
   }
+  EVAC_TRY(check_no_group(state, name));
   EVAC_TRY(check_name_released(controller, name));
   volume.name = name;
   volume.name_revision = state.get_revision();
@@ -79,6 +76,12 @@ Task<Result<void>> erase_volume(MapCache& cache, VolumeId id) {
         }));
   }
   co_return {};
+}
+
+/// A volume with a locked or held snapshot stays one step before its purge.
+bool can_count_down(const MapState& state, const VolumeRecord& volume) {
+  return volume.state == VolumeState::deleting || volume.trash_time_left > kCountdownStep ||
+         check_purgeable(volume, get_cluster_time(state));
 }
 
 Task<Result<Revision>> count_down(MapCache& cache, VolumeRecord volume) {
@@ -129,6 +132,12 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         EVAC_TRY(check_reference(volume, request.reference));
         volume.name_revision = state.get_revision();
         if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
+        if (request.is_purge) EVAC_TRY(check_purgeable(volume, get_cluster_time(state)));
+        abandon_snapshot_creation(volume);
+        if (!volume.snapshots.group.empty()) {
+          leave_group(volume);
+          record_settings_change(volume, state.get_revision());
+        }
         apply_ownership_event(volume, EvictEvent{}, state.get_revision());
         add_name_release(transaction, state, volume);
         volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
@@ -159,6 +168,7 @@ Task<Result<EmptyResponse>> TrashService::purge_volume(const PurgeVolumeRequest&
           return make_error(ErrorCode::not_found, "volume '{}' is not in the trash", stored->name);
         }
         EVAC_TRY(check_reference(*stored, request.reference));
+        EVAC_TRY(check_purgeable(*stored, get_cluster_time(state)));
         VolumeRecord volume = *stored;
         volume.state = VolumeState::deleting;
         add_audited_change(transaction, state, volume, "purged", resolve_client_name(*peer));
@@ -214,6 +224,8 @@ Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeReques
         EVAC_TRY(
             check_reference(volume, request.reference.value_or(VolumeReference{
                                         request.name, volume.creation_id, volume.name_revision})));
+        // A mirror pairs its volumes by name.
+        EVAC_TRY(check_not_secondary(volume));
         EVAC_TRY(check_no_owner(volume, "run `evac volume fence`"));
         add_name_release(transaction, state, volume);
         EVAC_TRY(assign_name(transaction, controller_, volume, request.new_name));
@@ -237,7 +249,7 @@ Task<Result<ListTrashRequest::Response>> TrashService::list_trash(
   EVAC_CO_TRY(controller_.check_reconciled());
   ListTrashRequest::Response volumes;
   for (const auto& [id, volume] : controller_.get_map().get_volumes()) {
-    if (volume.state == VolumeState::trashed) volumes.push_back(volume);
+    if (volume.state == VolumeState::trashed) volumes.push_back(omit_snapshot_details(volume));
   }
   co_return volumes;
 }
@@ -250,7 +262,7 @@ Task<void> empty_trash(MapCache& cache) {
     const MapState& state = cache.get_state();
     const auto previous_ages = std::exchange(ages, {});
     for (const auto& [id, volume] : state.get_volumes()) {
-      if (volume.holds_name()) continue;
+      if (volume.holds_name() || !can_count_down(state, volume)) continue;
       const std::pair key(id, state.make_condition(make_volume_key(id)).revision);
       ages[key] = previous_ages.contains(key) ? previous_ages.at(key) + kCheckInterval : 0s;
     }

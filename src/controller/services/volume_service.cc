@@ -11,6 +11,7 @@
 #include "controller/services/volume_reservation.h"
 #include "map/entry_lineage.h"
 #include "map/names.h"
+#include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
@@ -105,9 +106,11 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
     }
     VolumeRecord volume = *existing;
     volume.creation_id = request.creation_id;
+    volume.transfer = request.transfer;
     add_volume_change(transaction, state, volume);
     return volume.id;
   }
+  EVAC_TRY(check_no_group(state, request.name));
   EVAC_TRY(check_name_released(controller_, request.name));
   const std::string* counter = creations_.find_pending_counter();
   const VolumeId last_id =
@@ -118,6 +121,7 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
                       .is_shared = request.is_shared,
                       .creation_id = request.creation_id};
   EVAC_TRY(choose_extent_size(state, request.extent_blocks, volume));
+  volume.transfer = request.transfer;
   EVAC_TRY(choose_stripes(state, request.stripe_width, request.stripe_unit_blocks, volume));
   EVAC_TRY(validate_size(state, volume, request.size_bytes));
   EVAC_TRY(Placement(controller_.fleet, state).place_new_extent());
@@ -171,6 +175,11 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
   EVAC_CO_TRY(controller_.check_reconciled());
   const VolumeRecord volume =
       EVAC_CO_TRY(find_live_volume(controller_.get_map(), request.volume, request.reference));
+  if (peer->identity && peer->identity->role == kGatewayRole &&
+      volume.mirror.role != MirrorRole::secondary) {
+    co_return make_error(ErrorCode::permission_denied,
+                         "permission denied: role={} can grow only a secondary", kGatewayRole);
+  }
   EVAC_CO_TRY(validate_size(controller_.get_map(), volume, request.size_bytes));
   if (request.size_bytes < volume.size_bytes) {
     co_return make_error(ErrorCode::invalid_argument,

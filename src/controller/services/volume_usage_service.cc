@@ -9,7 +9,39 @@ namespace {
 
 constexpr Duration kLifetimePerDisk = 1ms;
 
+using VolumeTallies = boost::unordered_flat_map<VolumeId, VolumeTally>;
+
+/// `disks` are the members of the measured extents, in ascending order.
+Task<VolumeTallies> collect_tallies(ControllerState& controller, std::vector<DiskId> disks,
+                                    VolumeId volume) {
+  const Fleet& fleet = controller.fleet;
+  MeasureVolumesRequest request{controller.get_map().get_revision(), {}, volume};
+  std::ranges::copy_if(disks, std::back_inserter(request.unavailable_disks),
+                       [&](DiskId id) { return !fleet.is_available(fleet.get_disk(id)); });
+  VolumeTallies totals;
+  // The extents of a shard that fails count as unreachable.
+  std::ignore =
+      co_await survey_shards(fleet, controller.replicas.get_shard_caller(), std::move(disks),
+                             request, [&](const std::vector<VolumeTally>& tallies) {
+                               for (const VolumeTally& tally : tallies) {
+                                 add_tally(totals[tally.volume], tally);
+                               }
+                             });
+  co_return totals;
+}
+
 }  // namespace
+
+Task<VolumeTally> measure_volume(ControllerState& controller, VolumeId volume) {
+  std::set<DiskId> members;
+  for (uint32_t index = 0;
+       const FoundEntry entry = controller.get_map().find_entry({volume, index}); ++index) {
+    members.insert(entry->current.begin(), entry->current.end());
+  }
+  VolumeTallies totals =
+      co_await collect_tallies(controller, {members.begin(), members.end()}, volume);
+  co_return totals[volume];
+}
 
 VolumeUsageService::VolumeUsageService(ControllerState& controller, RpcServer& server)
     : controller_(controller) {
@@ -22,32 +54,16 @@ Task<std::shared_ptr<const VolumeUsageTable>> VolumeUsageService::measure_volume
   if (table_ && call_time < expiration_time_) co_return table_;
 
   const TimePoint start_time = get_now();
-  const Fleet& fleet = controller_.fleet;
   const MapState& state = controller_.get_map();
-  MeasureVolumesRequest request{state.get_revision()};
   std::vector<DiskId> disks;
-  for (const FleetDisk& disk : fleet.get_disks()) {
-    if (state.get_disk_extents(disk.record.id).empty()) continue;
-    (fleet.is_available(disk) ? disks : request.unavailable_disks).push_back(disk.record.id);
+  for (const FleetDisk& disk : controller_.fleet.get_disks()) {
+    if (!state.get_disk_extents(disk.record.id).empty()) disks.push_back(disk.record.id);
   }
-  boost::unordered_flat_map<VolumeId, VolumeTally> totals;
-  const auto add_tallies = [&](const std::vector<VolumeTally>& tallies) {
-    for (const VolumeTally& tally : tallies) {
-      VolumeTally& total = totals[tally.volume];
-      total.block_count += tally.block_count;
-      total.extent_count += tally.extent_count;
-    }
-  };
-  // The extents of a shard that fails count as unreachable.
-  std::ignore = co_await survey_shards(fleet, controller_.replicas.get_shard_caller(), disks,
-                                       request, add_tallies);
+  VolumeTallies totals = co_await collect_tallies(controller_, disks, VolumeId::none);
 
   VolumeUsageTable table;
   for (const auto& [id, volume] : state.get_volumes()) {
-    const VolumeTally& total = totals[id];
-    const uint32_t extent_count = state.get_extent_count(id);
-    table[id] = {total.block_count * kBlockSize,
-                 extent_count - std::min(extent_count, total.extent_count)};
+    table[id] = convert_to_usage(totals[id], state.get_extent_count(id));
   }
   table_ = std::make_shared<const VolumeUsageTable>(std::move(table));
   expiration_time_ = start_time + std::ssize(disks) * kLifetimePerDisk;

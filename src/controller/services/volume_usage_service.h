@@ -5,6 +5,14 @@
 
 namespace evac {
 
+/// Asks the shards of one volume. The extents of a shard that does not answer are missing.
+Task<VolumeTally> measure_volume(ControllerState& controller, VolumeId volume);
+
+inline VolumeUsage convert_to_usage(const VolumeTally& tally, uint32_t extent_count) {
+  return {tally.block_count * kBlockSize, extent_count - std::min(extent_count, tally.extent_count),
+          tally.retained_block_count * kBlockSize};
+}
+
 /// Measures the used space of all volumes, with one request for each shard.
 class VolumeUsageService {
  public:

@@ -200,6 +200,8 @@ Json convert_to_json(const VolumeStatistics& volume) {
           {"size_bytes", volume.size_bytes},
           {"used_bytes", volume.used_bytes},
           {"reserved_bytes", volume.reserved_bytes},
+          {"snapshot_count", volume.snapshot_count},
+          {"snapshot_bytes", volume.snapshot_bytes},
           {"stalled_requests", volume.stalled_count},
           {"read", convert_requests(volume.reads)},
           {"write", convert_requests(volume.writes)}};

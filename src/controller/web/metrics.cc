@@ -119,6 +119,9 @@ void write_volumes(MetricWriter& writer, const ListVolumeStatisticsRequest::Resp
   write_values("volume_used_bytes", "Space in use, before replication.",
                &VolumeStatistics::used_bytes);
   write_values("volume_reserved_bytes", "Reservation.", &VolumeStatistics::reserved_bytes);
+  write_values("volume_snapshots", "Ready snapshots.", &VolumeStatistics::snapshot_count);
+  write_values("volume_snapshot_bytes", "Data that only snapshots retain, before replication.",
+               &VolumeStatistics::snapshot_bytes);
   write_values("volume_stalled_requests", "Requests that have waited for over 10 s.",
                &VolumeStatistics::stalled_count);
   const auto write_requests = [&](std::string_view name, std::string_view help, auto get_value) {

@@ -16,6 +16,9 @@ inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
 /// A request with this method carries the Uuid of the cluster for which all later requests of the
 /// connection are meant, and gets no response.
 inline constexpr uint16_t kBindClusterMethod = UINT16_MAX - 1;
+/// A request with one of these methods can wait for long, and causes neither keepalives nor pings.
+/// Only another call on its connection detects that the server is silent.
+constexpr bool is_long_poll(uint16_t method) { return method >= 60000 && method < 61000; }
 /// A request with this method gets an empty response as soon as it has been read.
 inline constexpr uint16_t kPingMethod = UINT16_MAX - 8;
 /// The body of a request with this method is a ForwardingPrefix and the body of another request.

@@ -63,9 +63,11 @@ Task<Result<Frame>> RpcClient::run_call(uint16_t method, Encoder request,
   call.destination = destination;
   pending_calls_.push_back(call);
   calls_by_id_.emplace(call.call_id, &call);
+  if (is_long_poll(method)) ++long_poll_count_;
   update_idle_state();
   const ScopeExit deregister([&] {
     calls_by_id_.erase(call.call_id);
+    if (is_long_poll(method)) --long_poll_count_;
     if (receiving_call_id_ == call.call_id) reader_->release_destination();
     update_idle_state();
   });
@@ -126,7 +128,7 @@ void RpcClient::update_idle_state() {
 void RpcClient::send_request(PendingCall& call) {
   writer_->add_frame(
       {FrameKind::request, call.method, call.call_id, std::move(call.unsent_request), call.volume});
-  is_answer_due_ = true;
+  is_answer_due_ |= !is_long_poll(call.method);
   request_sent_.notify_all();
 }
 
@@ -246,7 +248,7 @@ Task<Error> RpcClient::detect_silence(const StreamReader& reader) {
   while (silence < kMinimumSilenceLimit ||
          silence < std::min(get_outlier_threshold(peers_->get_median_delay(), kMinimumSilenceLimit),
                             kMaximumSilenceLimit)) {
-    if (!ping_age_ && !is_answer_due_ && pending_calls_.empty()) co_await request_sent_.wait();
+    if (!ping_age_ && !is_answer_due_ && !has_monitored_call()) co_await request_sent_.wait();
     const uint64_t received_bytes = reader.get_received_bytes();
     co_await sleep_for(kKeepaliveInterval);
     silence = reader.get_received_bytes() == received_bytes ? silence + kKeepaliveInterval : 0s;
@@ -259,7 +261,7 @@ Task<Error> RpcClient::detect_silence(const StreamReader& reader) {
 /// shows a link that carries too little.
 Task<void> RpcClient::measure_delay() {
   const auto is_active = [&] {
-    return ping_age_ || is_answer_due_ || !pending_calls_.empty() || delay_ >= kMinimumLateDelay;
+    return ping_age_ || is_answer_due_ || has_monitored_call() || delay_ >= kMinimumLateDelay;
   };
   while (true) {
     if (!is_active()) co_await request_sent_.wait();

@@ -108,6 +108,9 @@ class RpcClient {
   void join_group(const Greeting& greeting);
   void volunteer_as_carrier();
   void update_idle_state();
+  bool has_monitored_call() const {
+    return !pending_calls_.empty() && calls_by_id_.size() > long_poll_count_;
+  }
 
   Task<void> run_connection();
   Task<Error> exchange_until_failure(Stream& stream);
@@ -150,6 +153,7 @@ class RpcClient {
   Signal request_sent_;
   IntrusiveList<PendingCall> pending_calls_;
   boost::unordered_flat_map<uint64_t, PendingCall*> calls_by_id_;
+  size_t long_poll_count_ = 0;
   TaskScope connection_;
 };
 

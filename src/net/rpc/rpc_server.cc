@@ -37,11 +37,12 @@ struct RpcServer::Connection : RpcPeer {
     while (true) {
       const uint64_t received_bytes = reader.get_received_bytes();
       // An idle connection costs no timer.
-      if (active_requests == 0 && !is_receiving_frame) co_await request_received.wait();
+      if (active_requests == long_poll_count && !is_receiving_frame)
+        co_await request_received.wait();
       const uint64_t frame_count = sent_frame_count;
       co_await sleep_for(kKeepaliveInterval);
       // A keepalive after the last response would delay the detection of a one-way partition.
-      const bool is_busy = active_requests > 0 ||
+      const bool is_busy = active_requests > long_poll_count ||
                            (is_receiving_frame && received_bytes != reader.get_received_bytes());
       if (is_busy && frame_count == sent_frame_count && writer.get_queued_bytes() == 0) {
         send_frame(FrameKind::keepalive, 0, 0, {});
@@ -59,6 +60,8 @@ struct RpcServer::Connection : RpcPeer {
   FrameQueue writer;
   std::optional<Uuid> cluster_id;
   size_t active_requests = 0;
+  /// The part of `active_requests` that needs no keepalives.
+  size_t long_poll_count = 0;
   size_t active_bytes = 0;
   size_t low_priority_count = 0;
   /// The number of servers whose limits the connection has.
@@ -79,6 +82,7 @@ struct RpcServer::AcceptedRequest {
                            response ? std::move(*response) : encode_message(response.error()),
                            volume);
     --connection->active_requests;
+    if (is_long_poll(method)) --connection->long_poll_count;
     connection->active_bytes -= size;
     connection->request_completed.notify_all();
   }
@@ -198,6 +202,7 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
       connection->stream->mark_as_bulk();
     }
     ++connection->active_requests;
+    if (is_long_poll(frame->method)) ++connection->long_poll_count;
     AcceptedRequest request{connection, frame->method, frame->call_id,
                             frame->body.size() + frame->payload.size(), connection->cluster_id};
     connection->active_bytes += request.size;

@@ -78,6 +78,15 @@ ClusterSession::ClusterSession(ClientConfig config)
   }
 }
 
+Result<void> ClusterSession::run_client(
+    const std::function<Task<Result<void>>(VolumeClient&)>& function) {
+  const auto run_function = [&]() -> Task<Result<void>> {
+    VolumeClient client(network_, {.controllers = config_.controllers, .io_timeout = 5min});
+    co_return co_await function(client);
+  };
+  return loop_.run(run_function());
+}
+
 void ClusterSession::wait_for(Duration duration) { loop_.run(sleep_as_task(duration)); }
 
 std::optional<std::string> ClusterSession::describe_map_loss(Duration timeout) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "client/volume_client.h"
 #include "protocol/admin_messages.h"
 #include "protocol/controller_client.h"
 #include "tools/cli/command.h"
@@ -31,6 +32,9 @@ class ClusterSession {
       co_await sleep_for(100ms);
     }
   }
+
+  /// Runs `function` with a client of its own, which waits out an outage of up to five minutes.
+  Result<void> run_client(const std::function<Task<Result<void>>(VolumeClient&)>& function);
 
   /// Keeps the connections serviced while it waits.
   void wait_for(Duration duration);

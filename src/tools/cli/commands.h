@@ -13,6 +13,12 @@ void register_ownership_commands(Command volume_group);
 void register_attach_commands(Command volume_group);
 void register_trash_commands(Command volume_group);
 void register_loss_command(Command volume_group);
+void register_revert_commands(Command volume_group);
+void register_snapshot_commands(Command root);
+void register_policy_commands(Command snapshot_group);
+void register_group_commands(Command root);
+void register_backup_commands(Command root);
+void register_mirror_commands(Command root);
 void register_health_commands(Command root);
 void register_disk_commands(Command root);
 void register_flash_commands(Command root);
@@ -41,6 +47,10 @@ void register_run_command(Command root);
 inline constexpr std::array kCommandRegistrars = {
     register_cluster_commands,
     register_volume_commands,
+    register_snapshot_commands,
+    register_group_commands,
+    register_backup_commands,
+    register_mirror_commands,
     register_health_commands,
     register_disk_commands,
     register_flash_commands,

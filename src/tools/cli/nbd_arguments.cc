@@ -51,7 +51,7 @@ std::vector<std::string> make_qemu_arguments(const fs::path& credential_director
   if (!credential_directory.empty()) {
     // qemu refuses a second object with the same id, and one command can name several volumes.
     std::string id = "evac-" + volume_name;
-    for (const char separator : {':', '@'}) std::ranges::replace(id, separator, '.');
+    for (const char separator : {':', '@', '/'}) std::ranges::replace(id, separator, '.');
     file["tls-creds"] = id;
     // qemu-system does not accept the form --object=VALUE.
     arguments = {"--object",
@@ -63,14 +63,23 @@ std::vector<std::string> make_qemu_arguments(const fs::path& credential_director
     arguments.push_back("json:" + image.dump());
   } else {
     arguments.emplace_back("-drive");
-    arguments.push_back(fmt::format("if=virtio,discard=unmap,readonly={},file=json:{}",
-                                    volume_name.contains(':') ? "on" : "off",
-                                    boost::replace_all_copy(image.dump(), ",", ",,")));
+    arguments.push_back(
+        fmt::format("if=virtio,discard=unmap,readonly={},file=json:{}",
+                    volume_name.find_first_of(":/") != std::string::npos ? "on" : "off",
+                    boost::replace_all_copy(image.dump(), ",", ",,")));
   }
   return arguments;
 }
 
 }  // namespace
+
+Result<void> check_gateway_index(const ClientConfig& config, size_t gateway_index) {
+  if (gateway_index < config.gateways.size()) return {};
+  return make_error(ErrorCode::not_found,
+                    "--gateway {} is out of range: the cluster configuration lists {} gateways, "
+                    "and INDEX starts at 0",
+                    gateway_index, config.gateways.size());
+}
 
 std::vector<std::string> make_nbd_arguments(const ClientConfig& config, size_t gateway_index,
                                             const std::string& volume_name, NbdProgram program) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "config/client_config.h"
+#include "tools/cli/command.h"
 
 namespace evac {
 
@@ -14,5 +15,15 @@ enum class NbdProgram : uint8_t { libnbd, qemu, fio, qemu_system };
 /// Warns on stderr if fio would not find the credentials of `config`.
 std::vector<std::string> make_nbd_arguments(const ClientConfig& config, size_t gateway_index,
                                             const std::string& volume_name, NbdProgram program);
+
+Result<void> check_gateway_index(const ClientConfig& config, size_t gateway_index);
+
+inline OptionSpecification make_program_option() {
+  return {"--program", "NAME",
+          "The form for libnbd (default), qemu (its tools), qemu-system or fio"};
+}
+inline Result<NbdProgram> parse_nbd_program(std::string_view text) {
+  return make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system"})(text);
+}
 
 }  // namespace evac

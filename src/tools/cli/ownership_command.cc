@@ -3,6 +3,7 @@
 #include "protocol/ownership_messages.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
+#include "tools/cli/snapshot_lookup.h"
 #include "tools/cli/volume_lookup.h"
 
 namespace evac {
@@ -15,8 +16,6 @@ struct OwnershipOptions {
   std::string name;
   std::string owner;
 };
-
-Json convert_name_to_json(const std::string& name) { return name.empty() ? Json() : Json(name); }
 
 std::string describe_connections(const ConnectionInfo& connection) {
   return fmt::format("{} from {}{}{}", connection.connection_count, connection.client,
@@ -35,26 +34,36 @@ Result<void> show_volume(Invocation& invocation, ClusterSession& session,
   document.update({{"extent_size_bytes", extent_size},
                    {"used_bytes", response.used_bytes},
                    {"unreachable_extents", response.unreachable_extent_count},
-                   {"owner", convert_name_to_json(volume.owner)},
+                   {"snapshot_count", count_ready_snapshots(volume)},
+                   {"snapshot_bytes", response.snapshot_bytes},
+                   {"partial", volume.transfer.has_value()},
+                   {"owner", convert_text_to_json(volume.owner)},
                    {"fenced_owners", volume.fences.owners},
                    {"connections", Json::array()}});
   std::string used = format_size(response.used_bytes);
   if (response.unreachable_extent_count > 0) {
     used += fmt::format(", without {} unreachable extents", response.unreachable_extent_count);
   }
-  std::vector<TableRow> rows = {{"Name", volume.name},
-                                {"Size", format_size(volume.size_bytes)},
-                                {"Used", used},
-                                {"Reserved", volume.reserved_bytes > 0 ? "yes" : "no"},
-                                {"Extent size", format_size(extent_size)},
-                                {"Stripes", describe_stripes(volume)},
-                                {"Shared", volume.is_shared ? "yes" : "no"},
-                                {"Owner", volume.has_owner() ? volume.owner : "none"}};
+  std::vector<TableRow> rows = {
+      {"Name", volume.name},
+      {"Size", format_size(volume.size_bytes)},
+      {"Used", used},
+      {"Snapshots", fmt::format("{}, which retain {}", count_ready_snapshots(volume),
+                                format_size(response.snapshot_bytes))},
+      {"Reserved", volume.reserved_bytes > 0 ? "yes" : "no"},
+      {"Extent size", format_size(extent_size)},
+      {"Stripes", describe_stripes(volume)},
+      {"Shared", volume.is_shared ? "yes" : "no"},
+      {"Owner", volume.has_owner() ? volume.owner : "none"}};
+  if (!volume.snapshots.group.empty()) rows.push_back({"Group", volume.snapshots.group});
+  if (volume.transfer) {
+    rows.push_back({"Partial", fmt::format("until `{}` completes", volume.transfer->command)});
+  }
   for (const std::string& owner : volume.fences.owners) rows.push_back({"Fenced", owner});
   for (const ConnectionInfo& connection : response.connections) {
     rows.push_back({"Connections", describe_connections(connection)});
     document["connections"].push_back({{"client", connection.client},
-                                       {"gateway", convert_name_to_json(connection.gateway)},
+                                       {"gateway", convert_text_to_json(connection.gateway)},
                                        {"read_only", connection.is_read_only},
                                        {"count", connection.connection_count}});
   }
@@ -76,7 +85,7 @@ Result<void> fence_volume(Invocation& invocation, ClusterSession& session,
                       volume.name, fmt::join(response.unreachable_servers, ", "));
   }
   const std::string fenced = volume.is_shared ? "all present connections" : volume.owner;
-  print_result(invocation, {{"name", volume.name}, {"owner", convert_name_to_json(volume.owner)}},
+  print_result(invocation, {{"name", volume.name}, {"owner", convert_text_to_json(volume.owner)}},
                fenced.empty() ? fmt::format("Volume {} has no owner", volume.name)
                               : fmt::format("Fenced {} from volume {}", fenced, volume.name));
   return {};

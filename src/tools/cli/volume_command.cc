@@ -112,13 +112,7 @@ Result<SessionToken> make_destination_token(const VolumeRecord& volume, Uuid vol
 
 Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
                               const VolumeOptions& options) {
-  const std::vector<std::string>& gateways = session.get_config().gateways;
-  if (options.gateway_index >= gateways.size()) {
-    return make_error(ErrorCode::not_found,
-                      "--gateway {} is out of range: the cluster configuration lists {} gateways, "
-                      "and INDEX starts at 0",
-                      options.gateway_index, gateways.size());
-  }
+  EVAC_TRY(check_gateway_index(session.get_config(), options.gateway_index));
   const bool is_reconnecting =
       options.program == NbdProgram::qemu || options.program == NbdProgram::qemu_system;
   if (options.source_export &&
@@ -237,10 +231,7 @@ void register_volume_commands(Command root) {
                   options->gateway_index, make_integer_parser(0, UINT32_MAX))
       .add_flag("--read-only", "An export that cannot write, and so never owns the volume",
                 options->is_read_only)
-      .add_option({"--program", "NAME",
-                   "The form for libnbd (default), qemu (its tools), qemu-system or fio"},
-                  options->program,
-                  make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system"}))
+      .add_option(make_program_option(), options->program, parse_nbd_program)
       .add_option({"--successor-of", "EXPORT",
                    "Print the options for the destination of one live migration, whose source has "
                    "this export name"},
@@ -251,6 +242,7 @@ void register_volume_commands(Command root) {
   register_ownership_commands(group);
   register_attach_commands(group);
   register_trash_commands(group);
+  register_revert_commands(group);
   register_loss_command(group);
   add_command("locate", "Show the disks that hold a block",
               {"evac volume locate scans --block 0 --json"}, locate_block)

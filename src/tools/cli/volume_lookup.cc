@@ -1,5 +1,6 @@
 #include "tools/cli/volume_lookup.h"
 
+#include "map/snapshots.h"
 #include "protocol/trash_messages.h"
 
 namespace evac {
@@ -62,6 +63,8 @@ Json convert_to_json(const VolumeRecord& volume, const VolumeUsageTable& usage) 
   const auto found = usage.find(volume.id);
   const bool is_known = found != usage.end();
   document["used_bytes"] = is_known ? Json(found->second.used_bytes) : Json();
+  document["snapshot_count"] = count_ready_snapshots(volume);
+  document["snapshot_bytes"] = is_known ? Json(found->second.snapshot_bytes) : Json();
   document["unreachable_extents"] =
       is_known ? Json(found->second.unreachable_extent_count) : Json();
   return document;
@@ -70,8 +73,10 @@ Json convert_to_json(const VolumeRecord& volume, const VolumeUsageTable& usage) 
 std::string format_used_size(const VolumeRecord& volume, const VolumeUsageTable& usage) {
   const auto found = usage.find(volume.id);
   if (found == usage.end()) return "unknown";
-  return (found->second.unreachable_extent_count > 0 ? "at least " : "") +
-         format_size(found->second.used_bytes);
+  const VolumeUsage& used = found->second;
+  return (used.unreachable_extent_count > 0 ? "at least " : "") + format_size(used.used_bytes) +
+         (used.snapshot_bytes > 0 ? " + " + format_size(used.snapshot_bytes) + " in snapshots"
+                                  : "");
 }
 
 std::string describe_stripes(const VolumeRecord& volume) {

@@ -230,6 +230,7 @@ function renderVolumes({volumes, volume_count: count}) {
   renderIfChanged('#volumes tbody', volumes, () => volumes.map((volume) => createRow(
     createName(volume), `${formatSize(volume.used_bytes)} of ${formatSize(volume.size_bytes)}`,
     volume.reserved_bytes > 0 ? formatSize(volume.reserved_bytes) : '–',
+    volume.snapshot_count > 0 ? `${volume.snapshot_count}, ${formatSize(volume.snapshot_bytes)}` : '–',
     formatRate(volume.read), formatRate(volume.write),
     formatLatency(volume.read.p99_seconds), formatLatency(volume.write.p99_seconds))));
 }

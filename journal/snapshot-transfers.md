@@ -1,0 +1,45 @@
+# Revert, clone, backup and mirror
+
+## One transfer
+
+Revert, clone, restore and a mirror's pull all mark the target as partial, copy what has changed on either side, and clear the mark. The mark holds the token of the only
+session that may write, so the existing ownership rules fence an earlier attempt, and no second lock exists. Its request names the `last_claim` that the command has seen.
+So no writer fits between `before-revert` and the revert, and a delayed duplicate cannot make a finished volume partial again.
+
+## Changed blocks
+
+| Option | Verdict |
+|---|---|
+| Compare the tables at two limits (the plan) | Six tables of 16,384 rows for each GiB, however little has changed |
+| **Ask for the records above the base's limit** | Chosen. The response grows with the changes. |
+
+A block counts as trimmed only if every verified voter lists it so. One unverified replica can hold a trim that was never decided, and a wrong `zero` would be a wrong backup.
+
+## The backup format
+
+| Option | Verdict |
+|---|---|
+| `qemu-img convert` with `x-dirty-bitmap` | Exits 0 with a wrong image (measured in the design). |
+| `qemu-nbd` as the writer (the plan) | A runtime dependency and a child process, and checksums of the tables would need a second pass. |
+| **Write qcow2 directly** | Chosen. The changed ranges are known first, so every cluster's position is too, and 4 MiB chunks are written and hashed in any order. `qemu-img check` and `convert` test the result. |
+
+A restore reads all chunks of the chain, also those that later files replace, so that any damage fails it.
+
+A case that was nearly missed: on a secondary, a later snapshot can be smaller than its base. qcow2 reads zeros after the end of an intermediate image, so the restore must too.
+
+## Who pulls
+
+| Option | Verdict |
+|---|---|
+| A lease in the map | Each renewal would rewrite the volume's record on its disks. |
+| A fixed gateway | Needs a list of live gateways, which no decision uses today. |
+| **Whichever gateway begins first** | Chosen. The owner's session reports already show whether it lives. |
+
+The cost is that every gateway polls every source.
+
+All volumes of a group get their snapshot in one commit. A forced promotion therefore needs no search for a complete set.
+
+## Not built
+
+- An interrupted first pull, clone or restore copies everything again. Resuming needs a durable position, or checksums of the target's blocks.
+- A transfer uses one client thread.

@@ -1,0 +1,176 @@
+#include "client/volume_transfer.h"
+
+#include "map/snapshots.h"
+#include "protocol/client_messages.h"
+#include "protocol/snapshot_messages.h"
+
+namespace evac {
+namespace {
+
+/// The largest request that one operation covers.
+constexpr uint64_t kTransferChunkSize = kMiB;
+constexpr uint64_t kZeroChunkSize = kGiB;
+constexpr size_t kConcurrentChunks = 64;
+constexpr Duration kTransferRequestTimeout = 60s;
+constexpr Duration kSettlingTimeout = 10min;
+constexpr Duration kSettlingPollInterval = 200ms;
+
+Task<Result<void>> copy_chunk(Volume& source, Volume& target, ChangedRange chunk) {
+  if (chunk.is_zero) co_return co_await target.write_zeroes(chunk.offset, chunk.length);
+  const Buffer data = Buffer::allocate(chunk.length);
+  EVAC_CO_TRY(co_await read_exactly(source, chunk.offset, data.get_span()));
+  ChangedRanges runs;
+  for (uint64_t offset = 0; offset < data.size(); offset += kBlockSize) {
+    const uint64_t length = std::min<uint64_t>(kBlockSize, data.size() - offset);
+    append_changed_range(runs,
+                         {offset, length, is_all_zeros(data.get_span().subspan(offset, length))});
+  }
+  co_return co_await run_concurrently(runs.size(), runs.size(), [&](size_t index) {
+    const auto& [offset, length, is_zero] = runs[index];
+    return is_zero ? target.write_zeroes(chunk.offset + offset, length)
+                   : target.write(chunk.offset + offset, data.slice(offset, length));
+  });
+}
+
+Task<Result<VolumeRecord>> fetch_volume_record(VolumeClient& client, std::string name) {
+  co_return EVAC_CO_TRY(co_await client.get_controllers().call(OpenVolumeRequest{name, true}))
+      .volume;
+}
+
+/// A write of an earlier session could otherwise change a block after it has been compared.
+Task<Result<void>> wait_until_settled(VolumeClient& client, VolumeRecord volume) {
+  for (const TimePoint deadline = get_now() + kSettlingTimeout; !volume.is_settled();) {
+    if (get_now() > deadline) {
+      co_return make_error(ErrorCode::timeout,
+                           "within timeout={:.0f}s, the replicas did not decide the writes of the "
+                           "last writer of volume '{}'; see `evac status`",
+                           to_seconds(kSettlingTimeout), volume.name);
+    }
+    co_await sleep_for(kSettlingPollInterval);
+    volume = EVAC_CO_TRY(co_await fetch_volume_record(client, volume.name));
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<void>> read_exactly(Volume& volume, uint64_t offset, std::span<std::byte> destination) {
+  for (const Buffer& chunk : EVAC_CO_TRY(co_await volume.read_in_place(offset, destination))) {
+    EVAC_CHECK(chunk.size() <= destination.size());
+    if (chunk.data() != destination.data())
+      std::ranges::copy(chunk.get_span(), destination.begin());
+    destination = destination.subspan(chunk.size());
+  }
+  co_return {};
+}
+
+bool is_all_zeros(std::span<const std::byte> bytes) {
+  return bytes.empty() || (bytes.front() == std::byte{0} &&
+                           std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
+Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRanges& ranges,
+                               const TransferProgress& progress) {
+  const uint64_t total_bytes = count_data_bytes(ranges);
+  uint64_t copied_bytes = 0;
+  auto range = ranges.begin();
+  uint64_t offset = 0;
+  const auto copy_chunks = [&](size_t) -> Task<Result<void>> {
+    while (range != ranges.end()) {
+      const uint64_t chunk_size = range->is_zero ? kZeroChunkSize : kTransferChunkSize;
+      const uint64_t start = std::max(offset, range->offset);
+      const uint64_t range_end = range->offset + range->length;
+      offset = std::min(range_end, (start / chunk_size + 1) * chunk_size);
+      const ChangedRange chunk{start, offset - start, range->is_zero};
+      if (offset == range_end) ++range;
+      if (const Result<void> result = co_await copy_chunk(source, target, chunk); !result) {
+        range = ranges.end();
+        co_return result;
+      }
+      copied_bytes += chunk.is_zero ? 0 : chunk.length;
+      if (progress) progress(copied_bytes, total_bytes);
+    }
+    co_return {};
+  };
+  if (progress) progress(0, total_bytes);
+  co_return co_await run_concurrently(kConcurrentChunks, kConcurrentChunks, copy_chunks);
+}
+
+BeginTransferRequest make_transfer_request(const VolumeRecord& observed, VolumeTransfer transfer) {
+  transfer.token = make_session_token(observed).id;
+  return {observed.id, make_reference(observed), observed.sessions.last_claim, std::move(transfer)};
+}
+
+Task<Result<TransferTarget>> open_transfer_target(VolumeClient& client, VolumeRecord record) {
+  const OpenOptions options{.token = {record.transfer.value().token, record.sessions.last_claim},
+                            .is_local_token = true};
+  TransferTarget target{record, EVAC_CO_TRY(co_await client.open_volume(record.name, options))};
+  EVAC_CO_TRY(co_await target.volume->acquire_writer());
+  co_return target;
+}
+
+Task<Result<TransferTarget>> begin_transfer(VolumeClient& client, VolumeRecord observed,
+                                            VolumeTransfer transfer) {
+  VolumeRecord record = EVAC_CO_TRY(co_await client.get_controllers().call(
+      make_transfer_request(observed, std::move(transfer)), kTransferRequestTimeout));
+  co_return co_await open_transfer_target(client, std::move(record));
+}
+
+Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
+                                                     CreateVolumeRequest request,
+                                                     VolumeTransfer transfer) {
+  request.creation_id = get_random().draw_uuid();
+  request.transfer = transfer;
+  Result<VolumeRecord> volume =
+      co_await client.get_controllers().call(request, kVolumeChangeTimeout);
+  if (!volume && volume.error().code == ErrorCode::already_exists) {
+    const Result<VolumeRecord> existing = co_await fetch_volume_record(client, request.name);
+    if (existing && existing->transfer && existing->transfer->source == transfer.source &&
+        existing->size_bytes == request.size_bytes) {
+      volume = existing;
+    }
+  }
+  co_return co_await begin_transfer(client, EVAC_CO_TRY(std::move(volume)), std::move(transfer));
+}
+
+Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
+                                const ChangedRanges& source_changes, const TransferTarget& target,
+                                Uuid base, const TransferProgress& progress) {
+  if (base != Uuid()) EVAC_CO_TRY(co_await wait_until_settled(client, target.record));
+  const ChangedRanges ranges = merge_changed_ranges(
+      source_changes, EVAC_CO_TRY(co_await list_changed_ranges(*target.volume, base)),
+      source.get_size());
+  co_return co_await copy_ranges(source, *target.volume, ranges, progress);
+}
+
+Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target) {
+  co_await target.volume->close();
+  const FinishTransferRequest request{target.record.id, target.record.transfer->token};
+  EVAC_CO_TRY(co_await client.get_controllers().call(request, kTransferRequestTimeout));
+  co_return {};
+}
+
+Task<Result<void>> revert_to_snapshot(
+    VolumeClient& client, std::vector<VolumeRecord> volumes, std::string snapshot_name,
+    std::string command, std::function<TransferProgress(const std::string&)> make_progress) {
+  std::vector<std::pair<std::shared_ptr<Volume>, TransferTarget>> transfers;
+  for (const VolumeRecord& volume : volumes) {
+    const Uuid uuid = EVAC_CO_TRY(find_ready_snapshot(volume, snapshot_name)).uuid;
+    std::shared_ptr<Volume> source = EVAC_CO_TRY(
+        co_await client.open_volume(volume.name + '/' + snapshot_name, {.volume_uuid = uuid}));
+    TransferTarget target =
+        EVAC_CO_TRY(co_await begin_transfer(client, volume, {.source = uuid, .command = command}));
+    transfers.emplace_back(std::move(source), std::move(target));
+  }
+  for (const auto& [source, target] : transfers) {
+    const TransferProgress progress = make_progress ? make_progress(target.record.name) : nullptr;
+    EVAC_CO_TRY(co_await copy_changes(client, *source, {}, target, target.record.transfer->source,
+                                      progress));
+  }
+  for (const auto& [source, target] : transfers) {
+    EVAC_CO_TRY(co_await finish_transfer(client, target));
+  }
+  co_return {};
+}
+
+}  // namespace evac

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "client/changed_ranges.h"
+#include "client/volume_client.h"
+#include "protocol/admin_messages.h"
+#include "protocol/snapshot_messages.h"
+
+/// Rewrites a volume, which is partial meanwhile; see "Transfers" in docs/snapshot-creation.md. An
+/// interrupted transfer is completed by repeating it.
+namespace evac {
+
+/// Receives the bytes of data that have been copied so far, and those of the whole copy.
+using TransferProgress = std::function<void(uint64_t copied_bytes, uint64_t total_bytes)>;
+
+/// Fills `destination` with the bytes from `offset` on.
+Task<Result<void>> read_exactly(Volume& volume, uint64_t offset, std::span<std::byte> destination);
+bool is_all_zeros(std::span<const std::byte> bytes);
+
+/// Makes the `ranges` of `target` equal to those of `source`, with many requests in progress.
+/// Blocks of zeros take no space in `target`. `progress` can be empty.
+Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRanges& ranges,
+                               const TransferProgress& progress = {});
+
+/// A partial volume, and the only handle that can write to it.
+struct TransferTarget {
+  VolumeRecord record;
+  std::shared_ptr<Volume> volume;
+};
+
+/// The request fails if the volume has an owner, or has had a writer since `observed`. It has a new
+/// token in place of that of `transfer`.
+BeginTransferRequest make_transfer_request(const VolumeRecord& observed, VolumeTransfer transfer);
+/// `record` is the response to such a request.
+Task<Result<TransferTarget>> open_transfer_target(VolumeClient& client, VolumeRecord record);
+/// Makes `observed` partial, fences an earlier transfer, and opens it.
+Task<Result<TransferTarget>> begin_transfer(VolumeClient& client, VolumeRecord observed,
+                                            VolumeTransfer transfer);
+/// Like begin_transfer, for a volume that it creates as partial. It reuses a volume of that name
+/// only if an interrupted transfer with the same source and size has left it.
+Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
+                                                     CreateVolumeRequest request,
+                                                     VolumeTransfer transfer);
+/// Makes `target` equal to `source`. Both have the snapshot `base`; if that is zero, all of
+/// their data differs. Only `source_changes`, and the target's own changes, are copied.
+Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
+                                const ChangedRanges& source_changes, const TransferTarget& target,
+                                Uuid base, const TransferProgress& progress = {});
+/// Closes the handle, and makes the volume complete.
+Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target);
+
+/// Returns `volumes` to their snapshots named `snapshot_name`. All are partial before the first one
+/// changes. `make_progress` receives the name of each, and can be empty.
+Task<Result<void>> revert_to_snapshot(
+    VolumeClient& client, std::vector<VolumeRecord> volumes, std::string snapshot_name,
+    std::string command, std::function<TransferProgress(const std::string&)> make_progress);
+
+}  // namespace evac

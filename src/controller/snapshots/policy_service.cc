@@ -1,0 +1,143 @@
+#include "controller/snapshots/policy_service.h"
+
+#include "config/units.h"
+#include "controller/snapshots/snapshot_creator.h"
+#include "controller/snapshots/snapshot_update.h"
+#include "map/names.h"
+#include "map/snapshot_creation.h"
+#include "map/snapshots.h"
+
+namespace evac {
+namespace {
+
+/// Leaves room for "-YYYYMMDDTHHMMSSZ".
+constexpr size_t kMaximumPolicyNameLength = kMaximumSnapshotNameLength - 17;
+constexpr size_t kMaximumPolicyCount = 8;
+/// The names of a policy's snapshots have this resolution.
+constexpr Duration kMinimumPolicyPeriod = 1s;
+
+Result<void> validate_policy(const SetSnapshotPolicyRequest& request) {
+  EVAC_TRY(validate_name("policy", request.name, kMaximumPolicyNameLength));
+  if (request.period == 0s) return {};
+  EVAC_TRY(validate_snapshot_options(request.options));
+  EVAC_TRY(validate_snapshot_options({.keep_duration = request.period}));
+  if (request.period < kMinimumPolicyPeriod) {
+    return make_error(ErrorCode::invalid_argument, "period={} is below the minimum of {}",
+                      format_exact_duration(request.period),
+                      format_exact_duration(kMinimumPolicyPeriod));
+  }
+  const Duration lifetime = std::max(request.options.keep_duration, request.options.lock_duration);
+  if (request.options.keep_duration > 0s &&
+      std::cmp_less(lifetime / request.period, kMaximumBoundaryCount)) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "a snapshot every {} that stays for {} would exceed the maximum of {} "
+                    "snapshots; combine a frequent, short policy with a rare, long one",
+                    format_exact_duration(request.period),
+                    lifetime > 0s ? format_exact_duration(lifetime) : "ever",
+                    kMaximumBoundaryCount);
+}
+
+Result<void> apply_policy(VolumeRecord& volume, const SetSnapshotPolicyRequest& request) {
+  std::vector<SnapshotPolicy>& policies = volume.snapshots.policies;
+  const bool is_for_group = volume.name != request.target;
+  auto policy = std::ranges::find(policies, request.name, &SnapshotPolicy::name);
+  if (policy != policies.end() && policy->is_for_group != is_for_group) {
+    return make_error(ErrorCode::already_exists, "policy '{}' belongs to '{}'", request.name,
+                      is_for_group ? volume.name : volume.snapshots.group);
+  }
+  if (request.period == 0s) {
+    if (policy != policies.end()) policies.erase(policy);
+    return {};
+  }
+  EVAC_TRY(check_snapshot_support(volume, request.options));
+  if (policy == policies.end()) {
+    if (policies.size() >= kMaximumPolicyCount) {
+      return make_error(ErrorCode::invalid_argument, "volume '{}' has the maximum of {} policies",
+                        volume.name, kMaximumPolicyCount);
+    }
+    policy = policies.insert(policy, {request.name, is_for_group});
+  }
+  if (std::exchange(policy->period, request.period) != request.period) {
+    policy->start_time = get_wall_time();
+  }
+  policy->options = request.options;
+  return {};
+}
+
+Result<std::vector<VolumeRecord>> join_group(const MapState& state,
+                                             const SetGroupRequest& request) {
+  if (request.volumes.size() > kMaximumGroupVolumeCount) {
+    return make_error(ErrorCode::invalid_argument, "volume_count={} exceeds the maximum of {}",
+                      request.volumes.size(), kMaximumGroupVolumeCount);
+  }
+  if (state.find_volume(request.name) != nullptr) {
+    return make_error(ErrorCode::already_exists, "a volume is named '{}'", request.name);
+  }
+  std::vector<VolumeRecord> volumes;
+  std::set<VolumeId> ids;
+  for (const std::string& name : request.volumes) {
+    const VolumeRecord* volume = state.find_volume(name);
+    if (volume == nullptr || volume->state != VolumeState::ready) {
+      return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
+    }
+    EVAC_TRY(check_snapshot_support(*volume, {.allows_thin = true}));
+    if (const std::string& group = volume->snapshots.group;
+        !group.empty() && group != request.name) {
+      return make_error(ErrorCode::already_exists, "volume '{}' is in group '{}'", name, group);
+    }
+    if (volume->snapshots.group.empty()) EVAC_TRY(check_not_secondary(*volume));
+    if (ids.insert(volume->id).second) volumes.emplace_back(*volume).snapshots.group = request.name;
+  }
+  const std::vector<VolumeId> members = state.list_group_members(request.name);
+  if (members.empty() || std::ranges::equal(members, ids)) return volumes;
+  return make_error(ErrorCode::already_exists, "group '{}' already exists with other volumes",
+                    request.name);
+}
+
+}  // namespace
+
+PolicyService::PolicyService(ControllerState& controller, RpcServer& server)
+    : controller_(controller) {
+  server.add_method(*this, &PolicyService::set_policy);
+  server.add_method(*this, &PolicyService::set_group);
+}
+
+Task<Result<EmptyResponse>> PolicyService::set_policy(const SetSnapshotPolicyRequest& request,
+                                                      const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(validate_policy(request));
+  co_return co_await commit_settings(
+      controller_, peer,
+      [&](const MapState& state, Transaction&) -> Result<std::vector<VolumeRecord>> {
+        std::vector<VolumeRecord> volumes = EVAC_TRY(find_target_volumes(state, request.target));
+        for (VolumeRecord& volume : volumes) EVAC_TRY(apply_policy(volume, request));
+        return volumes;
+      });
+}
+
+Task<Result<EmptyResponse>> PolicyService::set_group(const SetGroupRequest& request,
+                                                     const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(validate_name("group", request.name, kMaximumVolumeNameLength));
+  co_return co_await commit_settings(
+      controller_, peer,
+      [&](const MapState& state, Transaction& transaction) -> Result<std::vector<VolumeRecord>> {
+        const std::vector<VolumeId> members = state.list_group_members(request.name);
+        if (request.volumes.empty()) {
+          std::vector<VolumeRecord> volumes;
+          for (const VolumeId id : members) {
+            EVAC_TRY(check_not_secondary(*state.find_volume(id)));
+            leave_group(volumes.emplace_back(*state.find_volume(id)));
+          }
+          return volumes;
+        }
+        if (members.empty()) {
+          // Conflicts with every other transaction that takes a name.
+          add_guarded_change(transaction, state,
+                             encode_record(kVolumeCounterKey, state.get_last_volume_id()));
+        }
+        return join_group(state, request);
+      });
+}
+
+}  // namespace evac

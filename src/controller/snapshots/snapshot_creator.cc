@@ -1,0 +1,132 @@
+#include "controller/snapshots/snapshot_creator.h"
+
+#include "config/units.h"
+#include "controller/map/volume_update.h"
+#include "controller/services/record_wait.h"
+#include "controller/services/volume_usage_service.h"
+#include "controller/snapshots/snapshot_update.h"
+#include "map/snapshot_creation.h"
+#include "map/snapshots.h"
+
+namespace evac {
+namespace {
+
+/// Bounds the time for the repair of one extent.
+constexpr uint64_t kMaximumExtentGrowthFactor = 8;
+constexpr Duration kMaximumWriterTimeout = 1h;
+/// Keeps every calendar time within its 64 bits.
+constexpr Duration kMaximumRetention = std::chrono::days(36500);
+constexpr Duration kDisconnectionCheckInterval = 1s;
+
+bool has_requested_snapshot(const VolumeRecord& volume, size_t member_index, Uuid id) {
+  return (volume.snapshots.creation && volume.snapshots.creation->id == id) ||
+         find_snapshot(volume, compute_snapshot_uuid(id, member_index)) != nullptr;
+}
+
+Task<Result<void>> check_extent_growth(ControllerState& controller, const VolumeRecord& volume) {
+  // Each snapshot retains at most one version of a block.
+  if (volume.snapshots.records.size() < kMaximumExtentGrowthFactor) co_return {};
+  const uint64_t extent_blocks = controller.get_map().get_cluster()->get_extent_blocks(volume);
+  const VolumeTally tally = co_await measure_volume(controller, volume.id);
+  if (tally.largest_extent_block_count <= kMaximumExtentGrowthFactor * extent_blocks) co_return {};
+  co_return make_error(ErrorCode::no_space,
+                       "with its snapshots, an extent of volume '{}' holds {}, which is over {} "
+                       "times its size; delete older snapshots first",
+                       volume.name, format_size(tally.largest_extent_block_count * kBlockSize),
+                       kMaximumExtentGrowthFactor);
+}
+
+/// Returns the members of the creation.
+Task<Result<std::vector<VolumeId>>> record_creation(ControllerState& controller,
+                                                    const CreateSnapshotRequest& request,
+                                                    const std::string& policy,
+                                                    const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller.cache.wait_for_revision(Revision::none));
+  // The transaction reports an unknown target, which this map can be too old to know.
+  const auto known = find_target_volumes(controller.get_map(), request.target);
+  if (known && !has_requested_snapshot(known->front(), 0, request.id)) {
+    EVAC_CO_TRY(co_await run_concurrently(known->size(), known->size(), [&](size_t index) {
+      return check_extent_growth(controller, (*known)[index]);
+    }));
+  }
+  SnapshotCreation creation{.id = request.id, .name = request.name, .options = request.options};
+  creation.policy = policy;
+  const MapCache::Builder builder = [&](const MapState& state,
+                                        Transaction& transaction) -> Result<void> {
+    EVAC_TRY(controller.check_reconciled());
+    std::vector<VolumeRecord> members = EVAC_TRY(find_target_volumes(state, request.target));
+    creation.members.clear();
+    for (const VolumeRecord& volume : members) creation.members.push_back(volume.id);
+    if (has_requested_snapshot(members.front(), 0, request.id)) return {};
+    creation.group = members.front().name != request.target ? request.target : "";
+    EVAC_TRY(request_snapshot(members, creation));
+    add_creation_step(transaction, state, members);
+    return {};
+  };
+  EVAC_CO_TRY(
+      co_await controller.volume_committer.update(peer ? bind_to_peer(peer, builder) : builder));
+  co_return creation.members;
+}
+
+}  // namespace
+
+Result<void> validate_snapshot_options(const SnapshotOptions& options) {
+  if (options.writer_timeout <= 0s || options.writer_timeout > kMaximumWriterTimeout) {
+    return make_error(ErrorCode::invalid_argument,
+                      "writer_timeout={} is not above 0 and at most {}",
+                      format_exact_duration(options.writer_timeout),
+                      format_exact_duration(kMaximumWriterTimeout));
+  }
+  for (const Duration duration : {options.keep_duration, options.lock_duration}) {
+    if (duration >= 0s && duration <= kMaximumRetention) continue;
+    return make_error(ErrorCode::invalid_argument, "a duration of {} is not between 0 and {}",
+                      format_exact_duration(duration), format_exact_duration(kMaximumRetention));
+  }
+  return {};
+}
+
+Task<Result<CreateSnapshotRequest::Response>> create_snapshot(ControllerState& controller,
+                                                              CreateSnapshotRequest request,
+                                                              std::string policy,
+                                                              RpcServer::Peer peer) {
+  EVAC_CO_TRY(validate_snapshot_options(request.options));
+  const std::vector<VolumeId> members =
+      EVAC_CO_TRY(co_await record_creation(controller, request, policy, peer));
+  const auto is_pending = [&](VolumeId id) {
+    const VolumeRecord* volume = controller.get_map().find_volume(id);
+    return volume != nullptr && volume->snapshots.creation &&
+           volume->snapshots.creation->id == request.id;
+  };
+  while (std::ranges::any_of(members, is_pending)) {
+    if (peer && !peer->is_connected) {
+      co_return make_error(ErrorCode::unavailable, "the sender disconnected");
+    }
+    co_await controller.cache.get_change_signal().wait_for(kDisconnectionCheckInterval);
+  }
+  CreateSnapshotRequest::Response response;
+  for (size_t index = 0; index < members.size(); ++index) {
+    const VolumeRecord volume =
+        EVAC_CO_TRY(find_ready_volume(controller.get_map(), members[index]));
+    const SnapshotRecord* snapshot =
+        find_snapshot(volume, compute_snapshot_uuid(request.id, index));
+    if (snapshot == nullptr) {
+      co_return make_error(ErrorCode::io_error,
+                           "snapshot '{}/{}' was abandoned: within timeout={:.0f}s, the replicas "
+                           "did not decide the writes of a fenced writer, or another command "
+                           "changed a volume; see `evac status`",
+                           request.target, request.name,
+                           to_seconds(get_creation_timeout(request.options)));
+    }
+    response.volumes.push_back(volume.name);
+    const std::string& writer = snapshot->fenced_writer;
+    if (!writer.empty() && std::ranges::count(response.fenced_writers, writer) == 0) {
+      response.fenced_writers.push_back(writer);
+    }
+  }
+  EVAC_CO_TRY(co_await run_concurrently(members.size(), members.size(), [&](size_t index) {
+    return confirm_stored_change(controller, members[index]);
+  }));
+  co_return response;
+}
+
+}  // namespace evac

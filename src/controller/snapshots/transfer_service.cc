@@ -1,0 +1,88 @@
+#include "controller/snapshots/transfer_service.h"
+
+#include "controller/map/volume_update.h"
+#include "controller/snapshots/snapshot_update.h"
+#include "map/ownership.h"
+#include "map/snapshots.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kMaximumCommandLength = 4096;
+
+Result<void> check_transfer_target(const VolumeRecord& volume,
+                                   const BeginTransferRequest& request) {
+  EVAC_TRY(check_reference(volume, request.reference));
+  if (volume.is_shared) {
+    return make_error(ErrorCode::invalid_argument, "shared volume '{}' cannot be rewritten",
+                      volume.name);
+  }
+  if (!volume.transfer) EVAC_TRY(check_no_owner(volume, "run `evac volume fence`"));
+  if (volume.sessions.last_claim == request.last_claim) return {};
+  return make_error(ErrorCode::conflict,
+                    "volume '{}' has had another writer since the command began; repeat it",
+                    volume.name);
+}
+
+}  // namespace
+
+void add_transfer_methods(ControllerState& controller, RpcServer& server) {
+  server.add_handler<BeginTransferRequest>(
+      [&controller](const BeginTransferRequest& request, const RpcServer::Peer& peer) {
+        return commit_transfer_start(controller, request, peer, check_revertible);
+      });
+  server.add_handler<FinishTransferRequest>(
+      [&controller](const FinishTransferRequest& request, const RpcServer::Peer& peer) {
+        return commit_settings(
+            controller, peer,
+            [&request](const MapState& state, Transaction&) -> Result<std::vector<VolumeRecord>> {
+              VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
+              EVAC_TRY(end_transfer(volume, request.token));
+              return std::vector{std::move(volume)};
+            });
+      });
+}
+
+Task<Result<VolumeRecord>> commit_transfer_start(
+    ControllerState& controller, BeginTransferRequest request, RpcServer::Peer peer,
+    std::function<Result<void>(const VolumeRecord&)> check_volume) {
+  if (request.transfer.token == TokenId::none ||
+      request.transfer.command.size() > kMaximumCommandLength) {
+    co_return make_error(
+        ErrorCode::invalid_argument, "invalid transfer: token={} command_length={}",
+        std::to_underlying(request.transfer.token), request.transfer.command.size());
+  }
+  VolumeRecord volume;
+  // Without the wait for the disks, a rebuild of the map could serve a half-written volume.
+  EVAC_CO_TRY(co_await commit_settings(
+      controller, peer,
+      [&](const MapState& state, Transaction&) -> Result<std::vector<VolumeRecord>> {
+        volume = EVAC_TRY(find_ready_volume(state, request.volume));
+        if (!volume.transfer || volume.transfer->token != request.transfer.token) {
+          EVAC_TRY(check_volume(volume));
+          EVAC_TRY(check_transfer_target(volume, request));
+          end_transfer_sessions(volume, state.get_revision());
+          volume.transfer = request.transfer;
+        }
+        return std::vector{volume};
+      }));
+  co_return volume;
+}
+
+Result<bool> end_transfer(VolumeRecord& volume, TokenId token) {
+  if (token == TokenId::none || volume.sessions.last_writer != token) {
+    return make_error(ErrorCode::fenced, "another command has fenced the transfer to volume '{}'",
+                      volume.name);
+  }
+  if (volume.transfer && volume.sessions.writer) {
+    return make_error(ErrorCode::retry, "the transfer has not released volume '{}'", volume.name);
+  }
+  return std::exchange(volume.transfer, std::nullopt).has_value();
+}
+
+void end_transfer_sessions(VolumeRecord& volume, Revision revision) {
+  volume.owner.clear();
+  apply_ownership_event(volume, EvictEvent{}, revision);
+}
+
+}  // namespace evac

@@ -1,0 +1,205 @@
+#include "map/snapshots.h"
+
+#include <fmt/ranges.h>
+
+#include <fmt/chrono.h>
+#include "map/names.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kMaximumHoldCount = 16;
+
+SnapshotRecord* find_mutable_snapshot(VolumeRecord& volume, Uuid uuid) {
+  const auto found = std::ranges::find(volume.snapshots.records, uuid, &SnapshotRecord::uuid);
+  return found != volume.snapshots.records.end() ? &*found : nullptr;
+}
+
+bool is_ready_snapshot(const VolumeRecord& volume, const SnapshotRecord& snapshot) {
+  return get_snapshot_state(volume, snapshot) == SnapshotState::ready;
+}
+
+}  // namespace
+
+SnapshotPath parse_snapshot_path(std::string_view text) {
+  const size_t separator = text.find('/');
+  if (separator == std::string_view::npos || separator == 0 || separator + 1 == text.size()) {
+    return {std::string(text)};
+  }
+  return {std::string(text.substr(0, separator)), std::string(text.substr(separator + 1))};
+}
+
+std::string make_unused_name(const std::string& stem, std::span<const VolumeRecord> volumes) {
+  std::string name = stem;
+  const auto has_name = [&](const VolumeRecord& volume) {
+    return std::ranges::count(volume.snapshots.records, name, &SnapshotRecord::name) > 0;
+  };
+  for (size_t number = 2; std::ranges::any_of(volumes, has_name); ++number) {
+    const std::string suffix = fmt::format("-{}", number);
+    name = stem.substr(0, kMaximumSnapshotNameLength - suffix.size()) + suffix;
+  }
+  return name;
+}
+
+std::string make_timed_name(std::string_view prefix, WallTime time) {
+  const std::time_t seconds = time.time_since_epoch() / 1s;
+  return fmt::format("{}-{:%Y%m%dT%H%M%SZ}", prefix, fmt::gmtime(seconds));
+}
+
+SnapshotState get_snapshot_state(const VolumeRecord& volume, const SnapshotRecord& snapshot) {
+  const Boundary* boundary = volume.layers.find_boundary(snapshot.limit);
+  return boundary != nullptr ? boundary->state : SnapshotState::deleting;
+}
+
+const SnapshotRecord* find_snapshot(const VolumeRecord& volume, Uuid uuid) {
+  const auto found = std::ranges::find(volume.snapshots.records, uuid, &SnapshotRecord::uuid);
+  return found != volume.snapshots.records.end() ? &*found : nullptr;
+}
+
+Result<SnapshotRecord> find_ready_snapshot(const VolumeRecord& volume, std::string_view name) {
+  for (const SnapshotRecord& snapshot : volume.snapshots.records) {
+    if (snapshot.name == name && is_ready_snapshot(volume, snapshot)) return snapshot;
+  }
+  return make_error(ErrorCode::not_found, "snapshot '{}/{}' does not exist", volume.name, name);
+}
+
+Result<SnapshotRecord> find_ready_snapshot(const VolumeRecord& volume, Uuid uuid) {
+  const SnapshotRecord* snapshot = find_snapshot(volume, uuid);
+  if (snapshot != nullptr && is_ready_snapshot(volume, *snapshot)) return *snapshot;
+  return make_error(ErrorCode::not_found, "the snapshot uuid={} of volume '{}' was deleted", uuid,
+                    volume.name);
+}
+
+std::vector<SnapshotRecord> list_ready_snapshots(const VolumeRecord& volume) {
+  std::vector<SnapshotRecord> snapshots;
+  for (const SnapshotRecord& snapshot : volume.snapshots.records) {
+    if (is_ready_snapshot(volume, snapshot)) snapshots.push_back(snapshot);
+  }
+  return snapshots;
+}
+
+std::vector<Layer> list_limits(const VolumeLayers& layers, SnapshotState state) {
+  std::vector<Layer> limits;
+  for (const Boundary& boundary : layers.boundaries) {
+    if (boundary.state == state) limits.push_back(boundary.limit);
+  }
+  return limits;
+}
+
+VolumeRecord omit_snapshot_details(const VolumeRecord& volume) {
+  VolumeRecord record = volume;
+  record.snapshots.records.clear();
+  record.snapshots.policies.clear();
+  return record;
+}
+
+bool is_protected(const SnapshotRecord& snapshot, Duration cluster_time) {
+  return !snapshot.holds.empty() ||
+         (snapshot.lock_end_time && snapshot.lock_end_time->cluster_time > cluster_time);
+}
+
+Result<void> check_deletable(const VolumeRecord& volume, const SnapshotRecord& snapshot,
+                             Duration cluster_time) {
+  if (snapshot.lock_end_time && snapshot.lock_end_time->cluster_time > cluster_time) {
+    return make_error(
+        ErrorCode::conflict, "snapshot '{}/{}' is locked for another {}s", volume.name,
+        snapshot.name,
+        std::chrono::ceil<std::chrono::seconds>(snapshot.lock_end_time->cluster_time - cluster_time)
+            .count());
+  }
+  if (snapshot.holds.empty()) return {};
+  return make_error(ErrorCode::conflict,
+                    "snapshot '{}/{}' is held by {}; see `evac snapshot release`", volume.name,
+                    snapshot.name, fmt::join(snapshot.holds, ", "));
+}
+
+Result<void> check_purgeable(const VolumeRecord& volume, Duration cluster_time) {
+  for (const SnapshotRecord& snapshot : volume.snapshots.records) {
+    EVAC_TRY(check_deletable(volume, snapshot, cluster_time));
+  }
+  return {};
+}
+
+Result<void> mark_snapshot_deleting(VolumeRecord& volume, Uuid uuid, Duration cluster_time) {
+  const SnapshotRecord* snapshot = find_snapshot(volume, uuid);
+  if (snapshot == nullptr) return {};
+  EVAC_TRY(check_deletable(volume, *snapshot, cluster_time));
+  if (is_mirror_base(volume, uuid)) {
+    return make_error(
+        ErrorCode::conflict,
+        "snapshot '{}/{}' is the last one of its mirror, to which a promotion returns", volume.name,
+        snapshot->name);
+  }
+  for (Boundary& boundary : volume.layers.boundaries) {
+    if (boundary.limit == snapshot->limit) boundary.state = SnapshotState::deleting;
+  }
+  return {};
+}
+
+void mark_expired_snapshots(VolumeRecord& volume, Duration cluster_time) {
+  const std::vector<Layer> limits = list_limits(volume.layers, SnapshotState::ready);
+  for (const SnapshotRecord& snapshot : volume.snapshots.records) {
+    if (limits.empty() || snapshot.limit >= limits.back()) break;
+    if (snapshot.expiry_time && snapshot.expiry_time->cluster_time <= cluster_time) {
+      std::ignore = mark_snapshot_deleting(volume, snapshot.uuid, cluster_time);
+    }
+  }
+}
+
+void remove_snapshots(VolumeRecord& volume, const std::vector<Layer>& limits) {
+  const auto is_removed = [&](const auto& element) {
+    return std::ranges::count(limits, element.limit) > 0;
+  };
+  std::erase_if(volume.layers.boundaries, is_removed);
+  std::erase_if(volume.snapshots.records, is_removed);
+}
+
+Result<void> lock_snapshot(VolumeRecord& volume, Uuid uuid, RetentionTime end_time) {
+  const SnapshotRecord snapshot = EVAC_TRY(find_ready_snapshot(volume, uuid));
+  if (snapshot.lock_end_time && snapshot.lock_end_time->cluster_time > end_time.cluster_time) {
+    return make_error(ErrorCode::conflict,
+                      "the lock of snapshot '{}/{}' lasts {}s longer, and cannot be shortened",
+                      volume.name, snapshot.name,
+                      std::chrono::ceil<std::chrono::seconds>(snapshot.lock_end_time->cluster_time -
+                                                              end_time.cluster_time)
+                          .count());
+  }
+  find_mutable_snapshot(volume, uuid)->lock_end_time = end_time;
+  return {};
+}
+
+Result<void> hold_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold) {
+  EVAC_TRY(validate_name("hold", hold, kMaximumSnapshotNameLength));
+  const SnapshotRecord snapshot = EVAC_TRY(find_ready_snapshot(volume, uuid));
+  if (std::ranges::count(snapshot.holds, hold) > 0) return {};
+  if (snapshot.holds.size() >= kMaximumHoldCount) {
+    return make_error(ErrorCode::invalid_argument, "snapshot '{}/{}' has the maximum of {} holds",
+                      volume.name, snapshot.name, kMaximumHoldCount);
+  }
+  find_mutable_snapshot(volume, uuid)->holds.push_back(hold);
+  return {};
+}
+
+void release_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold) {
+  if (SnapshotRecord* snapshot = find_mutable_snapshot(volume, uuid)) {
+    std::erase(snapshot->holds, hold);
+  }
+}
+
+Result<void> check_revertible(const VolumeRecord& volume) {
+  EVAC_TRY(check_not_secondary(volume));
+  if (volume.mirror.role == MirrorRole::primary || volume.transfer) return {};
+  return make_error(ErrorCode::conflict, "volume '{}' is demoted; see `evac mirror promote`",
+                    volume.name);
+}
+
+void record_settings_change(VolumeRecord& volume, Revision revision) {
+  volume.snapshots.settings_revision = Revision{std::to_underlying(revision) + 1};
+}
+
+void leave_group(VolumeRecord& volume) {
+  volume.snapshots.group.clear();
+  std::erase_if(volume.snapshots.policies, std::mem_fn(&SnapshotPolicy::is_for_group));
+}
+
+}  // namespace evac

@@ -1,0 +1,169 @@
+#pragma once
+
+#include "map/volume_reference.h"
+#include "protocol/method.h"
+
+/// Requests to controllers about snapshots, groups and transfers; see docs/snapshot-creation.md.
+namespace evac {
+
+/// Returns once the snapshot is ready on all volumes, and three servers' disks store that.
+struct CreateSnapshotRequest {
+  static constexpr Method kMethod = Method::create_snapshot;
+  static constexpr size_t kPositionalFieldCount = 4;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 2;
+
+    std::vector<std::string> volumes;
+    std::vector<std::string> fenced_writers;
+  };
+
+  /// The name of a volume or of a group.
+  std::string target;
+  std::string name;
+  /// Random; equal in the retries of one request. The first volume's snapshot has this UUID.
+  Uuid id;
+  SnapshotOptions options;
+};
+
+/// A leader abandons a creation that it has seen for this long.
+inline Duration get_creation_timeout(const SnapshotOptions& options) {
+  return std::max<Duration>(85s, options.writer_timeout + 25s);
+}
+
+/// Unlike the records in other responses, these have the details of their snapshots.
+struct ListSnapshotsRequest {
+  static constexpr Method kMethod = Method::list_snapshots;
+  static constexpr size_t kPositionalFieldCount = 1;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 4;
+
+    /// Sorted by name.
+    std::vector<VolumeRecord> volumes;
+    Uuid cluster_id;
+    RetentionTime now;
+    /// The only hold that the sender may use, or empty if it may use any.
+    std::string required_hold;
+  };
+
+  /// The name of a volume or of a group, or empty for all volumes.
+  std::string target;
+  /// Without `target`: lists only the secondaries.
+  bool is_for_secondaries = false;
+};
+
+struct SnapshotReference {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  VolumeId volume = VolumeId::none;
+  Uuid uuid;
+};
+
+/// This request and the next two change all of `snapshots` or none. Each is of another volume.
+struct DeleteSnapshotsRequest {
+  static constexpr Method kMethod = Method::delete_snapshots;
+  static constexpr size_t kPositionalFieldCount = 1;
+  using Response = EmptyResponse;
+
+  std::vector<SnapshotReference> snapshots;
+};
+
+struct LockSnapshotsRequest {
+  static constexpr Method kMethod = Method::lock_snapshots;
+  static constexpr size_t kPositionalFieldCount = 2;
+  using Response = EmptyResponse;
+
+  std::vector<SnapshotReference> snapshots;
+  Duration duration{};
+};
+
+struct HoldSnapshotsRequest {
+  static constexpr Method kMethod = Method::hold_snapshots;
+  static constexpr size_t kPositionalFieldCount = 3;
+  using Response = EmptyResponse;
+
+  std::vector<SnapshotReference> snapshots;
+  std::string hold;
+  bool is_release = false;
+};
+
+struct SetSnapshotPolicyRequest {
+  static constexpr Method kMethod = Method::set_snapshot_policy;
+  static constexpr size_t kPositionalFieldCount = 4;
+  using Response = EmptyResponse;
+
+  /// The name of a volume or of a group.
+  std::string target;
+  std::string name;
+  /// Zero removes the policy.
+  Duration period{};
+  SnapshotOptions options;
+};
+
+struct SetGroupRequest {
+  static constexpr Method kMethod = Method::set_group;
+  static constexpr size_t kPositionalFieldCount = 2;
+  using Response = EmptyResponse;
+
+  std::string name;
+  /// None deletes the group. The members of an existing group cannot change otherwise.
+  std::vector<std::string> volumes;
+};
+
+/// Records of volumes, without the details of their snapshots, as of `revision`.
+struct LayerUpdate {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  std::vector<VolumeRecord> volumes;
+  Revision revision = Revision::none;
+};
+
+/// A long poll for the volumes that have a pending boundary, are written by the client thread
+/// `instance`, and have changed after `revision`.
+struct WatchLayersRequest {
+  static constexpr Method kMethod = Method::watch_layers;
+  static constexpr size_t kPositionalFieldCount = 2;
+  static constexpr Duration kTimeout = 30s;
+  using Response = LayerUpdate;
+
+  Uuid instance;
+  Revision revision = Revision::none;
+};
+
+/// A writer's progress in the attempt that has opened `layer`. Returns the volume's record.
+struct ReportLayerRequest {
+  static constexpr Method kMethod = Method::report_layer;
+  static constexpr size_t kPositionalFieldCount = 5;
+  using Response = LayerUpdate;
+
+  VolumeId volume = VolumeId::none;
+  Uuid activation_id;
+  Generation generation = Generation::none;
+  Layer layer = Layer::base;
+  WriterProgress progress = WriterProgress::unaware;
+};
+
+/// Makes a volume partial, and ends its sessions. Fails if it has an owner other than an earlier
+/// transfer. Returns the record once the disks store it.
+struct BeginTransferRequest {
+  static constexpr Method kMethod = Method::begin_transfer;
+  static constexpr size_t kPositionalFieldCount = 4;
+  using Response = VolumeRecord;
+
+  VolumeId volume = VolumeId::none;
+  VolumeReference reference;
+  /// The volume's `last_claim` as the sender has seen it. The request fails after a later writer.
+  Generation last_claim = Generation::none;
+  VolumeTransfer transfer;
+};
+
+/// Makes a volume complete, once the session of `token` has released it.
+struct FinishTransferRequest {
+  static constexpr Method kMethod = Method::finish_transfer;
+  static constexpr size_t kPositionalFieldCount = 2;
+  using Response = EmptyResponse;
+
+  VolumeId volume = VolumeId::none;
+  TokenId token = TokenId::none;
+};
+
+}  // namespace evac

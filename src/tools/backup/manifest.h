@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace evac {
+
+/// The bytes of a backup file that one checksum covers.
+inline constexpr uint64_t kBackupChunkSize = 4 * kMiB;
+
+/// The contents of `UUID.json`, which describes `UUID.qcow2`.
+struct BackupManifest {
+  std::string volume;
+  std::string snapshot;
+  /// Of the snapshot, and of the one in the backing file.
+  Uuid uuid;
+  std::optional<Uuid> base_uuid;
+  /// Of the snapshot, in RFC 3339.
+  std::string creation_time;
+  uint64_t size_bytes = 0;
+  uint64_t file_bytes = 0;
+  /// compute_hash of each chunk.
+  std::vector<uint64_t> checksums;
+};
+
+std::string make_backup_name(Uuid uuid);
+/// In these two, `backup_path` is that of the qcow2 file.
+Result<BackupManifest> load_manifest(const std::filesystem::path& backup_path);
+Result<void> store_manifest(const std::filesystem::path& backup_path,
+                            const BackupManifest& manifest);
+
+/// Returns the paths of the complete backup files in `directory`.
+Result<std::vector<std::filesystem::path>> list_backup_paths(
+    const std::filesystem::path& directory);
+
+}  // namespace evac

@@ -1,0 +1,224 @@
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "client/snapshot_holder.h"
+#include "config/text_file.h"
+#include "tools/backup/backup_reader.h"
+#include "tools/backup/backup_writer.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/snapshot_lookup.h"
+#include "tools/cli/transfer_progress.h"
+#include "tools/cli/volume_lookup.h"
+
+namespace evac {
+namespace {
+
+struct BackupOptions {
+  SnapshotPath source;
+  std::string directory;
+  std::string file;
+  std::string new_name;
+  bool is_full = false;
+};
+
+Json convert_uuid_to_json(const std::optional<Uuid>& uuid) {
+  return uuid ? Json(fmt::format("{}", *uuid)) : Json();
+}
+
+/// Returns the newest earlier snapshot that has a complete chain in `directory`.
+std::optional<SnapshotRecord> choose_backup_base(const FoundSnapshot& found,
+                                                 const std::filesystem::path& directory) {
+  const std::vector<SnapshotRecord> snapshots = list_ready_snapshots(found.volume);
+  for (const SnapshotRecord& snapshot : std::views::reverse(snapshots)) {
+    const std::filesystem::path path = directory / make_backup_name(snapshot.uuid);
+    if (std::error_code absence;
+        snapshot.limit >= found.snapshot.limit || !std::filesystem::exists(path, absence)) {
+      continue;
+    }
+    const Result<std::vector<BackupFile>> chain = load_backup_chain(path);
+    if (chain) return snapshot;
+    print_diagnostic("evac: warning: not using {} as the base: {}\n", path.string(),
+                     chain.error().message);
+  }
+  return std::nullopt;
+}
+
+/// Returns the manifest of the backup at `path`, if that file is intact and its chain complete.
+Task<std::optional<BackupManifest>> find_intact_backup(std::filesystem::path path) {
+  const Result<std::vector<BackupFile>> chain = load_backup_chain(std::move(path));
+  if (!chain) co_return std::nullopt;
+  const BackupVerification verification = co_await verify_backup_files(std::span(*chain).first(1));
+  co_return verification.errors.empty() ? std::optional(chain->front().manifest) : std::nullopt;
+}
+
+Result<void> create_backup(Invocation& invocation, ClusterSession& session,
+                           const BackupOptions& options) {
+  const FoundSnapshot found = EVAC_TRY(fetch_snapshot(session, options.source));
+  const SnapshotRecord& snapshot = found.snapshot;
+  EVAC_TRY(create_private_directory(options.directory));
+  std::error_code ignored_error;
+  const std::filesystem::path directory =
+      std::filesystem::canonical(options.directory, ignored_error);
+  const std::filesystem::path path =
+      std::filesystem::path(options.directory) / make_backup_name(snapshot.uuid);
+  // Each directory has its own chain, and so its own hold.
+  const std::string hold =
+      !found.required_hold.empty()
+          ? found.required_hold
+          : fmt::format("backup-{:08x}", compute_crc32c(to_bytes(directory.string())));
+  std::optional<Uuid> base_uuid;
+  uint64_t copied_bytes = 0;
+  EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::optional<SnapshotRecord> base = choose_backup_base(found, directory);
+    SnapshotHolder holder(client.get_controllers(), found.volume, hold);
+    EVAC_CO_TRY(co_await holder.hold_only(snapshot.uuid, base ? base->uuid : snapshot.uuid));
+    const std::optional<BackupManifest> existing =
+        options.is_full ? std::nullopt : co_await find_intact_backup(path);
+    if (existing) {
+      base_uuid = existing->base_uuid;
+    } else {
+      if (base && !options.is_full) base_uuid = base->uuid;
+      const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await open_snapshot(client, found));
+      ChangedRanges ranges =
+          EVAC_CO_TRY(co_await list_changed_ranges(*source, base_uuid.value_or(Uuid())));
+      copied_bytes = count_data_bytes(ranges);
+      EVAC_CO_TRY(
+          co_await write_backup(*source, std::move(ranges), directory,
+                                {found.volume.name, snapshot.name, snapshot.uuid, base_uuid,
+                                 format_utc_time(snapshot.creation_time), snapshot.size_bytes},
+                                make_progress_printer("Backing up " + found.get_path())));
+    }
+    co_return co_await holder.hold_only(snapshot.uuid, snapshot.uuid);
+  }));
+  print_result(
+      invocation,
+      {{"path", path.string()},
+       {"uuid", convert_uuid_to_json(snapshot.uuid)},
+       {"base_uuid", convert_uuid_to_json(base_uuid)},
+       {"copied_bytes", copied_bytes}},
+      fmt::format("{} has the {} backup of {}; copied {}", path.string(),
+                  base_uuid ? "incremental" : "full", found.get_path(), format_size(copied_bytes)));
+  return {};
+}
+
+Result<void> list_backups(const Invocation& invocation, const BackupOptions& options) {
+  std::vector<std::pair<std::filesystem::path, BackupManifest>> backups;
+  std::map<Uuid, std::optional<Uuid>> bases;
+  for (const std::filesystem::path& path : EVAC_TRY(list_backup_paths(options.directory))) {
+    Result<BackupManifest> manifest = load_manifest(path);
+    if (!manifest) {
+      print_diagnostic("evac: warning: omitting {}: {}\n", path.string(), manifest.error().message);
+      continue;
+    }
+    manifest->checksums = {};
+    bases[manifest->uuid] = manifest->base_uuid;
+    backups.emplace_back(path, *std::move(manifest));
+  }
+  // The times have whole seconds, so the position in the chain decides between equal ones.
+  std::ranges::sort(backups, {}, [&](const auto& backup) {
+    size_t depth = 0;
+    for (std::optional<Uuid> uuid = backup.second.base_uuid;
+         uuid && bases.contains(*uuid) && depth < bases.size(); uuid = bases.at(*uuid)) {
+      ++depth;
+    }
+    return std::tuple(backup.second.creation_time, depth, backup.second.snapshot);
+  });
+  Json document = Json::array();
+  std::vector<TableRow> rows = {{"SNAPSHOT", "CREATED", "SIZE", "KIND", "FILE SIZE", "FILE"}};
+  for (const auto& [path, manifest] : backups) {
+    document.push_back({{"path", path.string()},
+                        {"volume", manifest.volume},
+                        {"snapshot", manifest.snapshot},
+                        {"uuid", convert_uuid_to_json(manifest.uuid)},
+                        {"base_uuid", convert_uuid_to_json(manifest.base_uuid)},
+                        {"creation_time", manifest.creation_time},
+                        {"size_bytes", manifest.size_bytes}});
+    rows.push_back({manifest.volume + '/' + manifest.snapshot, manifest.creation_time,
+                    format_size(manifest.size_bytes), manifest.base_uuid ? "incremental" : "full",
+                    format_size(manifest.file_bytes), path.string()});
+  }
+  print_result(invocation, document, format_table(rows));
+  return {};
+}
+
+Result<void> verify_backup(const Invocation& invocation, const BackupOptions& options) {
+  BackupVerification verification;
+  if (const Result<std::vector<BackupFile>> chain = load_backup_chain(options.file)) {
+    verification = EventLoop().run(verify_backup_files(*chain, make_progress_printer("Verifying")));
+  } else {
+    verification.errors.push_back(chain.error().message);
+  }
+  print_result(invocation,
+               {{"bytes_checked", verification.checked_bytes}, {"errors", verification.errors}},
+               fmt::format("Checked {}, and found {} errors",
+                           format_size(verification.checked_bytes), verification.errors.size()));
+  if (verification.errors.empty()) return {};
+  return make_error(ErrorCode::corrupt, "the backup cannot be restored: {}",
+                    fmt::join(verification.errors, "; "));
+}
+
+Result<void> restore_backup(Invocation& invocation, ClusterSession& session,
+                            const BackupOptions& options) {
+  const std::vector<BackupFile> chain = EVAC_TRY(load_backup_chain(options.file));
+  const BackupManifest& manifest = chain.front().manifest;
+  const VolumeTransfer transfer{
+      .source = manifest.uuid,
+      .command = fmt::format("evac backup restore {} {}", options.file, options.new_name)};
+  // Reports an unreachable cluster after the short default timeout.
+  EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  VolumeRecord restored;
+  EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const TransferTarget target = EVAC_CO_TRY(co_await begin_creating_transfer(
+        client, {.name = options.new_name, .size_bytes = manifest.size_bytes}, transfer));
+    restored = target.record;
+    Result<void> result = co_await restore_backup_chain(
+        chain, *target.volume, make_progress_printer("Restoring " + options.new_name));
+    if (result) co_return co_await finish_transfer(client, target);
+    // Without an owner, the partial volume can be deleted.
+    co_await target.volume->close();
+    result.error().message += fmt::format("; volume '{}' stays partial", options.new_name);
+    co_return result;
+  }));
+  print_result(invocation, convert_to_json(restored),
+               fmt::format("Restored {}/{} as volume {}", manifest.volume, manifest.snapshot,
+                           restored.name));
+  return {};
+}
+
+}  // namespace
+
+void register_backup_commands(Command root) {
+  const auto options = std::make_shared<BackupOptions>();
+  Command group = root.add_group("backup", "Copy snapshots to qcow2 files, and restore them");
+  const OptionSpecification directory{"--directory", "DIR", "The directory of the backups",
+                                      Presence::required};
+  const OptionSpecification file{"FILE", "", "A backup's qcow2 file", Presence::required};
+  group
+      .add_command("create", "Back up a snapshot; only its changes if DIR has an earlier one",
+                   {"evac backup create scans/monday --directory /backup/scans"},
+                   make_cluster_action(create_backup, options))
+      .add_option({"VOLUME/SNAPSHOT", "", "The snapshot", Presence::required}, options->source,
+                  parse_snapshot_argument)
+      .add_option(directory, options->directory, parse_text)
+      .add_flag("--full", "Start a new chain, which needs no earlier file", options->is_full);
+  group
+      .add_command("list", "List the backups in a directory; needs no cluster",
+                   {"evac backup list --directory /backup/scans"},
+                   [options](Invocation& invocation) { return list_backups(invocation, *options); })
+      .add_option(directory, options->directory, parse_text);
+  group
+      .add_command(
+          "verify", "Compare a backup and its chain with their checksums; needs no cluster",
+          {"evac backup verify /backup/scans/UUID.qcow2"},
+          [options](Invocation& invocation) { return verify_backup(invocation, *options); })
+      .add_option(file, options->file, parse_text);
+  group
+      .add_command("restore", "Create a volume from a backup and its chain",
+                   {"evac backup restore /backup/scans/UUID.qcow2 scans-restored"},
+                   make_cluster_action(restore_backup, options))
+      .add_option(file, options->file, parse_text)
+      .add_option({"NEW_NAME", "", "Name of the new volume", Presence::required}, options->new_name,
+                  parse_text);
+}
+
+}  // namespace evac
