@@ -146,13 +146,18 @@ struct DiskRecord {
   bool is_log_device = false;
   /// Tells the clients that have not heard from the disk; see StoreUsage::is_nearly_full.
   bool is_nearly_full = false;
+  DiskKind kind = DiskKind::hdd;
   UnknownFields unknown_fields;
 };
 
 /// Disk capacity that blocked moves need in one rack.
 struct RackShortfall {
+  static constexpr size_t kPositionalFieldCount = 2;
+
   std::string rack;
   uint64_t byte_count = 0;
+  /// Absent if all disks of the cluster have one kind.
+  DiskClass disk_class;
 };
 
 /// Extents that cannot be moved or repaired.
@@ -166,6 +171,8 @@ struct BlockedWork {
   std::vector<RackShortfall> rack_shortfalls;
   /// Sorted. Their shards send heartbeats, but cannot take part in a copy.
   std::vector<DiskId> unreachable_disks;
+  /// The part of `extent_count` in the volumes of each class.
+  ByKind<uint64_t> class_extent_counts;
 };
 
 /// The change of the stored data, counting one copy. Each leader continues its predecessor's.

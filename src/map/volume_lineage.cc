@@ -61,6 +61,7 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   merge_missed_snapshots(volume, copy, origin.revision_base);
   if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
     volume.reserved_bytes = volume.size_bytes;
+  if (copy.settings.revision > volume.settings.revision) volume.settings = copy.settings;
   if (has_later_owner(volume, copy)) {
     volume.rebuilds.preceding_claim = get_owner_generation(copy);
     volume.owner = copy.owner;

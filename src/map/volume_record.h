@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "base/disk_kind.h"
 #include "base/time.h"
 #include "map/format3_ownership.h"
 #include "map/host_addresses.h"
@@ -42,6 +43,25 @@ struct VolumeRebuilds {
   std::vector<VolumeOrigin> earlier_origins;
   /// The value of `sessions.last_claim` before the consecutive rebuilds that have raised it last.
   Generation preceding_claim = Generation::none;
+};
+
+/// The most requests and bytes a second that clients may send to a volume; 0 for no limit.
+struct VolumeLimits {
+  bool operator==(const VolumeLimits&) const = default;
+
+  uint64_t iops = 0;
+  uint64_t bytes_per_second = 0;
+};
+
+/// The attributes of a volume for which the latest change wins, also across rebuilds of the map.
+struct VolumeSettings {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  /// The map's revision before the latest change.
+  Revision revision = Revision::none;
+  DiskClass disk_class;
+  VolumeLimits limits;
+  UnknownFields unknown_fields;
 };
 
 struct VolumeRecord {
@@ -94,6 +114,7 @@ struct VolumeRecord {
   SnapshotCatalog snapshots;
   std::optional<VolumeTransfer> transfer;
   MirrorState mirror;
+  VolumeSettings settings;
 
   VolumeRebuilds rebuilds;
   Format3Ownership format3;
@@ -113,7 +134,7 @@ struct VolumeRecord {
         volume.rebuilds.earlier_origins, old.host_cache_history, volume.rebuilds.preceding_claim,
         volume.fences.addition_revision, volume.fences.removal_revision, volume.sessions,
         volume.layers, volume.extent_size_shift, volume.snapshots, volume.transfer, volume.mirror,
-        volume.unknown_fields);
+        volume.settings, volume.unknown_fields);
   }
 };
 

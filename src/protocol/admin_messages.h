@@ -34,6 +34,24 @@ struct CreateVolumeRequest {
   std::optional<uint32_t> extent_blocks;
   /// Makes the volume partial from the start.
   std::optional<VolumeTransfer> transfer;
+  /// Absent for the cluster's default.
+  DiskClass disk_class;
+};
+
+/// Changes the VolumeSettings of a volume. Absent fields keep their value.
+struct ConfigureVolumeRequest {
+  static constexpr Method kMethod = Method::configure_volume;
+  static constexpr size_t kPositionalFieldCount = 6;
+  using Response = VolumeRecord;
+
+  VolumeId volume = VolumeId::none;
+  VolumeReference reference;
+  /// The VolumeSettings::revision that the sender has seen. A delayed duplicate thus undoes no
+  /// later change.
+  Revision settings_revision = Revision::none;
+  std::optional<DiskKind> disk_class;
+  std::optional<uint64_t> iops;
+  std::optional<uint64_t> bytes_per_second;
 };
 
 struct GrowVolumeRequest {
@@ -239,6 +257,20 @@ struct CapacityStatus {
   std::optional<Duration> time_until_full;
 };
 
+/// The disks of one kind, and the volumes of that class.
+struct ClassStatus {
+  static constexpr size_t kPositionalFieldCount = 5;
+
+  DiskKind kind = DiskKind::hdd;
+  /// Without failed and removed disks.
+  uint64_t disk_count = 0;
+  /// Without the growth.
+  CapacityStatus capacity;
+  uint64_t extents_blocked = 0;
+  /// Extents with a copy on a disk of the other kind.
+  uint64_t extents_misplaced = 0;
+};
+
 struct ClusterStatus {
   static constexpr size_t kPositionalFieldCount = 16;
 
@@ -271,6 +303,8 @@ struct ClusterStatus {
   uint64_t failed_request_count = 0;
   uint64_t waiting_request_count = 0;
   CapacityStatus capacity;
+  /// The kinds that have disks or misplaced extents.
+  std::vector<ClassStatus> classes;
 };
 
 struct GetStatusRequest {

@@ -123,6 +123,7 @@ enum class Method : uint16_t {
   begin_transfer = 426,
   finish_transfer = 427,
   set_mirror_role = 428,
+  configure_volume = 450,
   finish_upgrade = 580,
 };
 

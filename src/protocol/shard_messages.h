@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_kind.h"
 #include "map/extent_entry.h"
 #include "map/record_copies.h"
 #include "protocol/block.h"
@@ -61,6 +62,7 @@ struct DiskRegistration {
   std::string serial;
   std::string slot;
   bool is_log_device = false;
+  DiskKind kind = DiskKind::hdd;
 };
 
 /// A recorded disk that is at no path of its server.

@@ -153,7 +153,7 @@ TEST_P(RequestedCapacityTest, UnblocksDrainIfDisksAreAddedOneByOne) {
   fleet.wait_for_moves();
   const BlockedWork blocked = fleet.get_blocked_work();
   ASSERT_GT(blocked.extent_count, 0U);
-  for (const auto& [rack, byte_count] : blocked.rack_shortfalls) {
+  for (const auto& [rack, byte_count, disk_class] : blocked.rack_shortfalls) {
     fleet.add_server(rack, byte_count);
     fleet.wait_for_moves();
   }

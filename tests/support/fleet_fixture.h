@@ -57,6 +57,20 @@ class FleetFixture : public testing::Test {
     }
   }
 
+  /// Adds `count` SSDs, in the servers and racks from number 1.
+  void add_ssds(int count) {
+    for (int number = 1; number <= count; ++number) {
+      change_disk(std::to_underlying(add_disk(number, number)),
+                  [](DiskRecord& record) { record.kind = DiskKind::ssd; });
+    }
+  }
+
+  void set_disk_class(DiskClass disk_class) {
+    VolumeRecord volume = *get_map().find_volume(kVolume);
+    volume.settings.disk_class = disk_class;
+    store_.apply_change(encode_record(make_volume_key(kVolume), volume));
+  }
+
   void change_disk(uint32_t number, auto change) {
     DiskRecord record = fleet.get_disk(DiskId{number}).record;
     change(record);

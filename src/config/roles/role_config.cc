@@ -238,7 +238,9 @@ DeviceOptions StorageConfig::get_device_options(const DiskSpecification& disk) c
   DiskOverrides overrides = disk.overrides;
   if (!overrides.kind) overrides.kind = disk_overrides.kind;
   if (!overrides.queue_depth) overrides.queue_depth = disk_overrides.queue_depth;
-  return {disk.path, disk.size_bytes, simulation_model, prewrite, has_compact_disks, overrides};
+  const std::optional<DiskModel> model =
+      simulation_model && overrides.kind == DiskKind::ssd ? DiskModel::ssd : simulation_model;
+  return {disk.path, disk.size_bytes, model, prewrite, has_compact_disks, overrides};
 }
 
 ShardOptions StorageConfig::get_shard_options(uint32_t shard_index) const {

@@ -20,18 +20,24 @@ using BytesByDomain = std::map<uint32_t, uint64_t>;
 /// Returns the stored and reserved data, counting one copy. It is extrapolated from the available
 /// disks, so that outages and repairs do not look like growth. Nothing if no such disk has
 /// reported.
-std::optional<uint64_t> estimate_stored_bytes(const Fleet& fleet, const MapState& state) {
+std::optional<uint64_t> estimate_stored_bytes(const Fleet& fleet, const MapState& state,
+                                              DiskClass disk_class = {}) {
   if (state.get_extent_count() == 0) return 0;
   double byte_count = 0;
   uint64_t assigned_bytes = 0;
+  uint64_t class_assigned_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
+    if (!is_in_class(disk.record.kind, disk_class)) continue;
+    class_assigned_bytes += state.get_assigned_bytes(disk.record.id);
     if (!fleet.is_available(disk) || disk.report.usage.capacity_bytes == 0) continue;
     byte_count += static_cast<double>(disk.report.usage.get_committed_bytes());
     assigned_bytes += state.get_assigned_bytes(disk.record.id);
   }
   if (assigned_bytes == 0) return std::nullopt;
+  const uint64_t total_bytes =
+      disk_class ? class_assigned_bytes / kReplicaCount : state.get_assigned_bytes();
   return std::llround(byte_count / static_cast<double>(assigned_bytes) *
-                      static_cast<double>(state.get_assigned_bytes()));
+                      static_cast<double>(total_bytes));
 }
 
 /// Returns the most data whose three copies fit into `domains`, with up to `copy_limit` in each.
@@ -57,10 +63,12 @@ struct DiskLimit {
 };
 
 /// Returns the disks that are neither flagged nor lost, the largest first.
-std::vector<DiskLimit> list_disk_limits(const Fleet& fleet) {
+std::vector<DiskLimit> list_disk_limits(const Fleet& fleet, DiskClass disk_class) {
   std::vector<DiskLimit> disks;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (!disk.record.has_capacity() || disk.record.is_flagged()) continue;
+    if (!disk.record.has_capacity() || disk.record.is_flagged() ||
+        !is_in_class(disk.record.kind, disk_class))
+      continue;
     const StoreUsage& usage = disk.report.usage;
     disks.push_back({fleet.get_domains().get_location(disk.record.id),
                      usage.get_limit(SpaceClass::client), usage.get_limit(SpaceClass::planned_move),
@@ -93,6 +101,15 @@ void add_rack_loss(std::vector<DiskLimit> disks, CapacityStatus& capacity) {
   capacity.largest_rack = *std::ranges::find_if(disks, is_lost)->rack;
   std::erase_if(disks, is_lost);
   capacity.rack_loss_limit_bytes = compute_data_limit(disks, &DiskLimit::planned_bytes);
+}
+
+/// Precondition: `disks` is not empty.
+void add_limits(const std::vector<DiskLimit>& disks, CapacityStatus& capacity) {
+  capacity.limit_bytes = compute_data_limit(disks, &DiskLimit::client_bytes);
+  capacity.storm_disk_count = divide_rounding_up(disks.size(), kDisksPerStormDisk);
+  capacity.storm_limit_bytes = compute_data_limit(
+      std::span(disks).subspan(capacity.storm_disk_count), &DiskLimit::planned_bytes);
+  add_rack_loss(disks, capacity);
 }
 
 void add_growth(const DataGrowth& growth, CapacityStatus& capacity) {
@@ -129,14 +146,17 @@ CapacityStatus compute_capacity_status(const Fleet& fleet, const MapState& state
   const DataGrowth growth = state.get_leader() ? state.get_leader()->growth : DataGrowth();
   CapacityStatus capacity{.stored_bytes =
                               estimate_stored_bytes(fleet, state).value_or(growth.stored_bytes)};
-  const std::vector<DiskLimit> disks = list_disk_limits(fleet);
+  const std::vector<DiskLimit> disks = list_disk_limits(fleet, std::nullopt);
   if (disks.empty()) return capacity;
-  capacity.limit_bytes = compute_data_limit(disks, &DiskLimit::client_bytes);
-  capacity.storm_disk_count = divide_rounding_up(disks.size(), kDisksPerStormDisk);
-  capacity.storm_limit_bytes = compute_data_limit(
-      std::span(disks).subspan(capacity.storm_disk_count), &DiskLimit::planned_bytes);
-  add_rack_loss(disks, capacity);
+  add_limits(disks, capacity);
   add_growth(growth, capacity);
+  return capacity;
+}
+
+CapacityStatus compute_kind_capacity(const Fleet& fleet, const MapState& state, DiskKind kind) {
+  CapacityStatus capacity{.stored_bytes = estimate_stored_bytes(fleet, state, kind).value_or(0)};
+  const std::vector<DiskLimit> disks = list_disk_limits(fleet, kind);
+  if (!disks.empty()) add_limits(disks, capacity);
   return capacity;
 }
 

@@ -10,5 +10,7 @@ void sample_growth(const Fleet& fleet, const MapState& state, DataGrowth& growth
 
 /// Estimates how much data the cluster can hold, now and after failures; see docs/capacity.md.
 CapacityStatus compute_capacity_status(const Fleet& fleet, const MapState& state);
+/// Likewise for the disks of one kind, without the growth.
+CapacityStatus compute_kind_capacity(const Fleet& fleet, const MapState& state, DiskKind kind);
 
 }  // namespace evac

@@ -32,32 +32,43 @@ void ExtentCensus::apply_changes(const MapState& state, const MapState::Changes&
   }
 
   if (changes.is_complete) {
-    state.visit_pages([&](ExtentId, const SharedPage& page) { count_page(page, nullptr, 1); });
+    state.visit_pages([&](ExtentId start, const SharedPage& page) {
+      count_page(start.volume, page, nullptr, 1);
+    });
   }
   for (const auto& [start, previous_page] : changes.pages) {
     const SharedPage page = state.share_page(start);
-    count_page(previous_page, page, -1);
-    count_page(page, previous_page, 1);
+    count_page(start.volume, previous_page, page, -1);
+    count_page(start.volume, page, previous_page, 1);
   }
 
   for (const DiskId disk : changes.disk_records) {
     Location& location = locations_[std::to_underlying(disk)];
     if (location == domains.get_location(disk)) continue;
     const DiskExtents extents = state.get_disk_extents(disk);
-    for (const ExtentId extent : extents) count_extent(state.find_entry(extent)->current, -1);
+    const auto count_extents = [&](int64_t increment) {
+      for (const ExtentId extent : extents) {
+        count_extent(state.find_entry(extent)->current, increment, kind_counts_[extent.volume]);
+      }
+    };
+    count_extents(-1);
     location = domains.get_location(disk);
-    for (const ExtentId extent : extents) count_extent(state.find_entry(extent)->current, 1);
+    count_extents(1);
   }
 }
 
-void ExtentCensus::count_page(const SharedPage& page, const SharedPage& other, int64_t increment) {
+void ExtentCensus::count_page(VolumeId volume, const SharedPage& page, const SharedPage& other,
+                              int64_t increment) {
+  KindCounts& kind_counts = kind_counts_[volume];
   for (uint32_t index = 0; page && index < page->get_entry_count(); ++index) {
     if (other && page->has_equal_entry(*other, index)) continue;
-    count_extent(page->get_current_set(index), increment);
+    count_extent(page->get_current_set(index), increment, kind_counts);
   }
+  if (kind_counts.hdd == 0 && kind_counts.ssd == 0) kind_counts_.erase(volume);
 }
 
-void ExtentCensus::count_extent(const ReplicaSet& disks, int64_t increment) {
+void ExtentCensus::count_extent(const ReplicaSet& disks, int64_t increment,
+                                KindCounts& kind_counts) {
   // Calls `visitor` with each distinct value of `field` and its frequency; returns their number.
   const auto visit_groups = [&](uint32_t Location::* field, auto visitor) {
     std::array<uint32_t, kReplicaCount> groups{};
@@ -73,7 +84,13 @@ void ExtentCensus::count_extent(const ReplicaSet& disks, int64_t increment) {
     return group_count;
   };
   server_counts_[visit_groups(&Location::server, [](uint32_t, size_t) {})] += increment;
-  rack_counts_[visit_groups(&Location::rack, [](uint32_t, size_t) {})] += increment;
+  ByKind<bool> has_kind;
+  for (const DiskId disk : disks) has_kind[locations_[std::to_underlying(disk)].kind] = true;
+  for (const DiskKind kind : kDiskKinds) kind_counts[kind] += has_kind[kind] ? increment : 0;
+  Histogram& rack_counts = has_kind.hdd && has_kind.ssd
+                               ? mixed_rack_counts_
+                               : rack_counts_[has_kind.hdd ? DiskKind::hdd : DiskKind::ssd];
+  rack_counts[visit_groups(&Location::rack, [](uint32_t, size_t) {})] += increment;
   visit_groups(&Location::model, [&](uint32_t model, size_t count) {
     model_copy_counts_[model][count] += increment;
   });
@@ -87,7 +104,26 @@ ExtentCensus::Histogram ExtentCensus::get_batch_histogram(size_t batch) const {
 }
 
 uint64_t ExtentCensus::count_missing_racks(const FailureDomains& domains) const {
-  return sum_range(rack_counts_, 0, domains.get_expected_rack_count());
+  uint64_t count = sum_range(mixed_rack_counts_, 0, domains.get_expected_rack_count());
+  for (const DiskKind kind : kDiskKinds) {
+    count += sum_range(rack_counts_[kind], 0, domains.get_expected_rack_count(kind));
+  }
+  return count;
+}
+
+uint64_t ExtentCensus::count_misplaced(const VolumeRecord& volume) const {
+  const auto counts = kind_counts_.find(volume.id);
+  if (!volume.settings.disk_class || counts == kind_counts_.end()) return 0;
+  return counts->second[get_other_kind(*volume.settings.disk_class)];
+}
+
+std::vector<const VolumeRecord*> ExtentCensus::list_misplaced_volumes(const MapState& state) const {
+  std::vector<const VolumeRecord*> volumes;
+  for (const auto& [id, volume] : state.get_volumes()) {
+    if (volume.state != VolumeState::deleting && count_misplaced(volume) > 0)
+      volumes.push_back(&volume);
+  }
+  return volumes;
 }
 
 uint64_t ExtentCensus::count_wholly_suspect(const FailureDomains& domains) const {

@@ -24,6 +24,18 @@ uint32_t intern_name(std::map<std::string, uint32_t>& indices, const std::string
   return indices.try_emplace(name, indices.size()).first->second;
 }
 
+/// Counts distinct values, up to kReplicaCount.
+struct DistinctCounter {
+  void add_value(uint32_t value) {
+    if (count < kReplicaCount && std::ranges::count(std::span(values).first(count), value) == 0) {
+      values[count++] = value;
+    }
+  }
+
+  std::array<uint32_t, kReplicaCount> values{};
+  uint32_t count = 0;
+};
+
 uint32_t count_in_busiest_window(std::vector<WallTime>& times) {
   std::ranges::sort(times);
   size_t count = 0;
@@ -57,13 +69,14 @@ bool FailureDomains::update_disk(const DiskRecord& record) {
     disks_.resize(index + 1);
     locations_.resize(index + 1);
   }
+  const std::string model = fmt::format("{}\n{}", get_kind_name(record.kind), record.model);
   const Location location{intern_name(server_indices_, record.server),
                           intern_name(rack_indices_, record.rack),
-                          intern_name(model_indices_, record.model),
-                          intern_name(batch_indices_, record.model + '\n' + record.firmware)};
+                          intern_name(model_indices_, model),
+                          intern_name(batch_indices_, model + '\n' + record.firmware), record.kind};
   models_.resize(model_indices_.size());
   if (location.batch == batches_.size()) {
-    batches_.push_back({record.model, record.firmware, location.model});
+    batches_.push_back({record.model, record.firmware, location.model, record.kind});
   }
   Disk disk{.capacity_bytes = record.capacity_bytes,
             .is_lost = !record.has_capacity(),
@@ -87,7 +100,7 @@ void FailureDomains::update_groups() {
   find_offline_racks();
   count_incidents();
   update_suspicion();
-  update_avoidance();
+  for (const DiskKind kind : kDiskKinds) update_avoidance(kind);
   update_copy_limits();
 }
 
@@ -95,21 +108,58 @@ void FailureDomains::count_disks() {
   const WallTime rollout_start = get_wall_time() - kFirmwareRolloutPeriod;
   for (Model& model : models_) model.has_firmware_rollout = false;
   for (Batch& batch : batches_) batch.capacity_bytes = batch.flagged_count = batch.disk_count = 0;
-  std::set<uint32_t> racks;
+  DistinctCounter racks;
+  ByKind<DistinctCounter> kind_servers;
+  ByKind<DistinctCounter> kind_racks;
+  ByKind<DistinctCounter> expected_racks;
+  for (const DiskKind kind : kDiskKinds) kinds_[kind].disks.clear();
   for (size_t index = 0; index < disks_.size(); ++index) {
     const Disk& disk = disks_[index];
     if (disk.is_lost) continue;
+    const Location& location = locations_[index];
+    kinds_[location.kind].disks.push_back(DiskId{static_cast<uint32_t>(index + 1)});
+    kind_servers[location.kind].add_value(location.server);
+    kind_racks[location.kind].add_value(location.rack);
     Batch& batch = batches_[locations_[index].batch];
     ++batch.disk_count;
     batch.capacity_bytes += disk.capacity_bytes;
     models_[batch.model].has_firmware_rollout |= disk.firmware_change_time > rollout_start;
     if (disk.drain_cause != DrainCause::none) {
       ++batch.flagged_count;
-    } else if (racks.size() < kReplicaCount) {
-      racks.insert(locations_[index].rack);
+    } else {
+      racks.add_value(location.rack);
+      expected_racks[location.kind].add_value(location.rack);
     }
   }
-  expected_rack_count_ = racks.size();
+  expected_rack_count_ = racks.count;
+  for (const DiskKind kind : kDiskKinds) {
+    kinds_[kind].server_count = kind_servers[kind].count;
+    kinds_[kind].rack_count = kind_racks[kind].count;
+    kinds_[kind].expected_rack_count = expected_racks[kind].count;
+  }
+}
+
+uint32_t FailureDomains::get_expected_rack_count(DiskClass disk_class) const {
+  if (!disk_class) return expected_rack_count_;
+  return std::max(kinds_[*disk_class].expected_rack_count, std::min(expected_rack_count_, 2U));
+}
+
+DiskClass FailureDomains::find_common_kind(const ReplicaSet& disks) const {
+  const DiskKind kind = get_location(disks[0]).kind;
+  const auto has_kind = [&](DiskId disk) { return get_location(disk).kind == kind; };
+  return std::ranges::all_of(disks, has_kind) ? DiskClass(kind) : std::nullopt;
+}
+
+bool FailureDomains::can_hold_extents(DiskKind kind) const {
+  return kinds_[kind].server_count == kReplicaCount &&
+         kinds_[kind].rack_count >= std::min(expected_rack_count_, 2U);
+}
+
+bool FailureDomains::has_three_racks_per_class() const {
+  return expected_rack_count_ == kReplicaCount &&
+         std::ranges::all_of(kDiskKinds, [&](DiskKind kind) {
+           return !can_hold_extents(kind) || kinds_[kind].expected_rack_count == kReplicaCount;
+         });
 }
 
 void FailureDomains::find_offline_racks() {
@@ -183,26 +233,25 @@ void FailureDomains::update_suspicion() {
 }
 
 /// Disks are enough to take the moves if they could hold one copy of every extent.
-void FailureDomains::update_avoidance() {
+void FailureDomains::update_avoidance(DiskKind kind) {
+  KindGroup& group = kinds_[kind];
   size_t target_count = 0;
   size_t unsuspected_count = 0;
   size_t low_risk_count = 0;
-  for (size_t index = 0; index < disks_.size(); ++index) {
-    const Disk& disk = disks_[index];
-    if (disk.is_lost || disk.drain_cause != DrainCause::none) continue;
+  for (const DiskId id : group.disks) {
+    if (disks_[get_index(id)].drain_cause != DrainCause::none) continue;
     ++target_count;
-    if (batches_[locations_[index].batch].is_suspect) continue;
-    ++unsuspected_count;
+    unsuspected_count += get_batch(id).is_suspect ? 0 : 1;
   }
   const bool can_avoid_suspects = kReplicaCount * unsuspected_count >= target_count;
   change_count_ +=
-      std::exchange(can_avoid_suspects_, can_avoid_suspects) != can_avoid_suspects ? 1 : 0;
-  for (size_t index = 0; index < disks_.size(); ++index) {
-    const Disk& disk = disks_[index];
-    if (disk.is_lost || disk.drain_cause != DrainCause::none || disk.has_elevated_risk) continue;
-    low_risk_count += is_avoided(batches_[locations_[index].batch]) ? 0 : 1;
+      std::exchange(group.can_avoid_suspects, can_avoid_suspects) != can_avoid_suspects ? 1 : 0;
+  for (const DiskId id : group.disks) {
+    const Disk& disk = disks_[get_index(id)];
+    if (disk.drain_cause != DrainCause::none || disk.has_elevated_risk) continue;
+    low_risk_count += is_avoided(get_batch(id)) ? 0 : 1;
   }
-  can_avoid_elevated_risk_ = kReplicaCount * low_risk_count >= target_count;
+  group.can_avoid_elevated_risk = kReplicaCount * low_risk_count >= target_count;
 }
 
 void FailureDomains::update_copy_limits() {
@@ -210,15 +259,15 @@ void FailureDomains::update_copy_limits() {
     return is_avoided(batch) ? 0 : batch.capacity_bytes;
   };
   std::vector<uint64_t> model_capacities(models_.size());
-  uint64_t total_bytes = 0;
+  ByKind<uint64_t> total_bytes;
   for (const Batch& batch : batches_) {
     model_capacities[batch.model] += get_capacity(batch);
-    total_bytes += get_capacity(batch);
+    total_bytes[batch.kind] += get_capacity(batch);
   }
   for (Batch& batch : batches_) {
-    batch.copy_limit = compute_copy_limit(get_capacity(batch), total_bytes);
+    batch.copy_limit = compute_copy_limit(get_capacity(batch), total_bytes[batch.kind]);
     models_[batch.model].copy_limit =
-        compute_copy_limit(model_capacities[batch.model], total_bytes);
+        compute_copy_limit(model_capacities[batch.model], total_bytes[batch.kind]);
   }
 }
 

@@ -7,9 +7,9 @@
 
 namespace evac {
 
-/// The groups of disks that can fail together: servers, racks, models and batches. It derives the
-/// copy limits and the suspicion of docs/placement.md from the disk records alone, so all
-/// controllers agree on them.
+/// The groups of disks that can fail together: servers, racks, kinds, models and batches. It
+/// derives the copy limits and the suspicion of docs/placement.md from the disk records alone, so
+/// all controllers agree on them.
 class FailureDomains {
  public:
   /// The indices of the groups that one disk belongs to.
@@ -20,6 +20,19 @@ class FailureDomains {
     uint32_t rack = 0;
     uint32_t model = 0;
     uint32_t batch = 0;
+    DiskKind kind = DiskKind::hdd;
+  };
+
+  /// The disks of one kind that are not lost.
+  struct KindGroup {
+    std::vector<DiskId> disks;
+    /// Up to kReplicaCount each: the servers and racks of `disks`, and the racks of those that are
+    /// not flagged.
+    uint32_t server_count = 0;
+    uint32_t rack_count = 0;
+    uint32_t expected_rack_count = 0;
+    bool can_avoid_suspects = true;
+    bool can_avoid_elevated_risk = true;
   };
 
   struct Model {
@@ -33,6 +46,7 @@ class FailureDomains {
     std::string model_name;
     std::string firmware;
     uint32_t model = 0;
+    DiskKind kind = DiskKind::hdd;
     /// Of the disks that are not lost.
     uint32_t disk_count = 0;
     uint32_t flagged_count = 0;
@@ -57,6 +71,16 @@ class FailureDomains {
   const Batch& get_batch(DiskId disk) const { return batches_[get_location(disk).batch]; }
   /// The racks that an extent should span: those with an unflagged disk that is not lost, up to 3.
   uint32_t get_expected_rack_count() const { return expected_rack_count_; }
+  /// Likewise for an extent on disks of `disk_class`, but at least 2 if the cluster has them.
+  uint32_t get_expected_rack_count(DiskClass disk_class) const;
+  /// Returns the kind of `disks` if they all have the same.
+  DiskClass find_common_kind(const ReplicaSet& disks) const;
+  const KindGroup& get_group(DiskKind kind) const { return kinds_[kind]; }
+  bool has_both_kinds() const { return !kinds_.hdd.disks.empty() && !kinds_.ssd.disks.empty(); }
+  /// True if the disks of `kind` are on three servers, and in two racks if the cluster has them.
+  bool can_hold_extents(DiskKind kind) const;
+  /// True if the disks of each class in use span three racks, so that no new extent shares one.
+  bool has_three_racks_per_class() const;
   /// True if most disks in the rack of `disk` are offline, on several servers. Such an outage is
   /// one of power or of a switch, and so probably ends with the disks intact.
   bool is_rack_offline(DiskId disk) const {
@@ -64,10 +88,13 @@ class FailureDomains {
   }
 
   /// True if the batch is suspect, and the other disks are enough to take the moves.
-  bool is_avoided(const Batch& batch) const { return batch.is_suspect && can_avoid_suspects_; }
+  bool is_avoided(const Batch& batch) const {
+    return batch.is_suspect && kinds_[batch.kind].can_avoid_suspects;
+  }
   /// True if the disk's own risk is elevated, and the other disks are enough to take the moves.
   bool has_avoidable_risk(DiskId disk) const {
-    return can_avoid_elevated_risk_ && disks_[get_index(disk)].has_elevated_risk;
+    return kinds_[get_location(disk).kind].can_avoid_elevated_risk &&
+           disks_[get_index(disk)].has_elevated_risk;
   }
   /// Counts the changes of suspicion.
   uint64_t get_change_count() const { return change_count_; }
@@ -90,7 +117,7 @@ class FailureDomains {
   void find_offline_racks();
   void count_incidents();
   void update_suspicion();
-  void update_avoidance();
+  void update_avoidance(DiskKind kind);
   void update_copy_limits();
 
   std::vector<Location> locations_;
@@ -103,8 +130,7 @@ class FailureDomains {
   std::vector<Batch> batches_;
   std::set<uint32_t> offline_racks_;
   uint32_t expected_rack_count_ = 0;
-  bool can_avoid_suspects_ = true;
-  bool can_avoid_elevated_risk_ = true;
+  ByKind<KindGroup> kinds_;
   uint64_t change_count_ = 0;
 };
 

@@ -99,8 +99,8 @@ Task<void> assess_copies(const ControllerState& controller, const Outage& reques
 
 void assess_placement(const Fleet& fleet, const Outage& outage, Assessment& assessment) {
   // Extents are created and moved until the servers stop, and only racks keep their copies apart.
-  if (outage.racks.size() > 1 || (outage.servers.size() > 1 &&
-                                  fleet.get_domains().get_expected_rack_count() < kReplicaCount)) {
+  if (outage.racks.size() > 1 ||
+      (outage.servers.size() > 1 && !fleet.get_domains().has_three_racks_per_class())) {
     assessment.hazards.push_back(
         fmt::format("the servers {} would be under maintenance together, and one extent can have "
                     "copies on several of them; see `evac maintenance list`",

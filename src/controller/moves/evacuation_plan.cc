@@ -15,6 +15,11 @@ constexpr double kAssumedBytesPerSecond = 15e6;
 constexpr size_t kMaximumSampleSize = 32768;
 constexpr size_t kMaximumFailedExaminations = 8'000'000;
 
+struct SampledExtent {
+  ReplicaSet disks{};
+  VolumeId volume = VolumeId::none;
+};
+
 class Planner {
  public:
   Planner(Fleet fleet, const MapState& state) : fleet_(std::move(fleet)), state_(state) {}
@@ -33,11 +38,11 @@ class Planner {
       ledger.record_report(disk.record.id, disk.report.usage.get_committed_bytes());
     }
     renew_planned_budgets(fleet_);
-    std::vector<ReplicaSet> sample = collect_extents();
+    std::vector<SampledExtent> sample = collect_extents();
     // Like the scheduler: three flagged copies, then two, down to one; then the last ones.
     for (size_t flagged_count = kReplicaCount; flagged_count > 0; --flagged_count) {
-      for (ReplicaSet& disks : sample) {
-        if (count_flagged(disks) == flagged_count) move_extent(disks);
+      for (auto& [disks, volume] : sample) {
+        if (count_flagged(disks) == flagged_count) move_extent(volume, disks);
       }
     }
     summarize_targets();
@@ -65,8 +70,8 @@ class Planner {
   }
 
   /// Fills in the totals, and returns the members of a uniform sample of the extents to move.
-  std::vector<ReplicaSet> collect_extents() {
-    std::vector<ReplicaSet> extents;
+  std::vector<SampledExtent> collect_extents() {
+    std::vector<SampledExtent> extents;
     for (const FleetDisk& disk : fleet_.get_disks()) {
       const DiskId id = disk.record.id;
       if (!is_draining(id)) continue;
@@ -76,7 +81,7 @@ class Planner {
         const ReplicaSet disks = state_.find_entry(extent)->current;
         const auto* first = std::ranges::find_if(disks, [&](DiskId d) { return is_draining(d); });
         if (first == disks.end() || *first != id) continue;
-        extents.push_back(disks);
+        extents.push_back({disks, extent.volume});
         plan_.at_risk_extent_count += count_flagged(disks) > 1 ? 1 : 0;
       }
     }
@@ -91,12 +96,12 @@ class Planner {
     return extents;
   }
 
-  void move_extent(ReplicaSet& disks) {
+  void move_extent(VolumeId volume, ReplicaSet& disks) {
     if (failure_count_ * fleet_.get_disks().size() > kMaximumFailedExaminations) return;
     const DiskId source = *std::ranges::find_if(disks, [&](DiskId id) { return is_draining(id); });
     const uint64_t size_bytes = get_copy_size(source);
     const ReplicaSet targets =
-        Placement(fleet_, state_).choose_drain_set({.current = disks}, size_bytes);
+        Placement(fleet_, state_, volume).choose_drain_set({.current = disks}, size_bytes);
     for (const DiskId target : targets) {
       if (contains_disk(disks, target)) continue;
       copies_.emplace_back(fleet_.get_ledger(), source, target, size_bytes);
@@ -118,10 +123,10 @@ class Planner {
         from_seconds(static_cast<double>(highest_byte_count) / plan_.bytes_per_second_per_disk);
   }
 
-  void summarize_shortfall(const std::vector<ReplicaSet>& sample) {
+  void summarize_shortfall(const std::vector<SampledExtent>& sample) {
     size_t blocked_count = 0;
     Shortfall shortfall(fleet_);
-    for (const ReplicaSet& disks : sample) {
+    for (const auto& [disks, volume] : sample) {
       blocked_count += count_flagged(disks) > 0 ? 1 : 0;
       for (const DiskId disk : disks) {
         if (is_draining(disk)) shortfall.add_copy(disk, get_copy_size(disk));

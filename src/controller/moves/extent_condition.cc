@@ -208,8 +208,9 @@ std::optional<MoveKind> find_misplacement(const Fleet& fleet, const MapState& st
   if (violations[Constraint::wholly_suspect] > 0 && !has_safe_copy(fleet, entry)) {
     return MoveKind::precaution;
   }
+  const FailureDomains& domains = fleet.get_domains();
   if (kReplicaCount - violations[Constraint::shared_rack] <
-      fleet.get_domains().get_expected_rack_count()) {
+      domains.get_expected_rack_count(domains.find_common_kind(entry.current))) {
     return MoveKind::rack_restoration;
   }
   return std::nullopt;

@@ -137,7 +137,7 @@ Task<Result<void>> ExtentMove::plan_replacement(DiskId source, DiskId target) {
 }
 
 ReplicaSet ExtentMove::choose_disks(const ExtentEntry& entry, DiskId excluded_disk) const {
-  const Placement placement(controller_.fleet, controller_.get_map());
+  const Placement placement(controller_.fleet, controller_.get_map(), extent_.volume);
   const auto improve_set = [&](Constraint goal) {
     return placement.improve_write_set(entry, goal, *size_bytes_, excluded_disk);
   };
@@ -177,7 +177,7 @@ ReplicaSet ExtentMove::choose_disks(const ExtentEntry& entry, DiskId excluded_di
     case MoveKind::precaution:
       return improve_set(Constraint::wholly_suspect);
     case MoveKind::rebalance:
-      return placement.separate_batches(entry, *size_bytes_, excluded_disk);
+      return placement.choose_rebalanced_set(entry, *size_bytes_, excluded_disk);
   }
   return entry.current;
 }
@@ -232,10 +232,12 @@ Result<void> ExtentMove::choose_target(DiskId excluded_disk) {
     target = choose_disks(with_recovered_disks, excluded_disk);
   }
   if (!is_complete(target) || (!entry.is_moving() && target == entry.current)) {
-    return make_error(ErrorCode::no_space, "{}",
-                      is_planned(urgency_.kind)
-                          ? "no unflagged disk on another server and rack has room below its limit"
-                          : "no working disk on another server has room");
+    if (!is_planned(urgency_.kind)) {
+      return make_error(ErrorCode::no_space, "no working disk on another server has room");
+    }
+    return make_error(
+        ErrorCode::no_space, "no unflagged {} on another server and rack has room below its limit",
+        describe_target_kind(fleet, get_disk_class(controller_.get_map(), extent_.volume)));
   }
   target_ = target;
   reserve_disks();

@@ -11,10 +11,11 @@ constexpr uint64_t kMinimumExtentsPerVolume = 256;
 /// journal/extent-sizes-by-volume.md.
 constexpr uint64_t kMinimumExtentsPerDisk = 1024;
 
-uint64_t find_median_capacity(const MapState& state) {
+uint64_t find_median_capacity(const MapState& state, DiskClass disk_class) {
   std::vector<uint64_t> capacities;
   for (const auto& [id, disk] : state.get_disks()) {
-    if (disk.has_capacity()) capacities.push_back(disk.capacity_bytes);
+    if (disk.has_capacity() && is_in_class(disk.kind, disk_class))
+      capacities.push_back(disk.capacity_bytes);
   }
   if (capacities.empty()) return 0;
   const auto median = capacities.begin() + (std::ssize(capacities) - 1) / 2;
@@ -22,15 +23,17 @@ uint64_t find_median_capacity(const MapState& state) {
   return *median;
 }
 
-uint32_t choose_default_extent_blocks(const MapState& state, uint64_t volume_size) {
+uint32_t choose_default_extent_blocks(const MapState& state, const VolumeRecord& volume) {
+  const uint64_t volume_size = volume.size_bytes;
   const ClusterRecord& cluster = *state.get_cluster();
   // An operator who has configured small extents wants short moves.
   if (cluster.get_extent_size() < kGiB ||
       volume_size / kMinimumExtentsPerVolume < 2 * cluster.get_extent_size()) {
     return cluster.extent_blocks;
   }
-  const uint64_t size_limit = std::min(volume_size / kMinimumExtentsPerVolume,
-                                       find_median_capacity(state) / kMinimumExtentsPerDisk);
+  const uint64_t size_limit =
+      std::min(volume_size / kMinimumExtentsPerVolume,
+               find_median_capacity(state, volume.settings.disk_class) / kMinimumExtentsPerDisk);
   return std::clamp<uint64_t>(std::bit_floor(size_limit / kBlockSize), cluster.extent_blocks,
                               kMaximumExtentBlocks);
 }
@@ -40,7 +43,7 @@ uint32_t choose_default_extent_blocks(const MapState& state, uint64_t volume_siz
 Result<void> choose_extent_size(const MapState& state, std::optional<uint32_t> extent_blocks,
                                 VolumeRecord& volume) {
   const ClusterRecord& cluster = *state.get_cluster();
-  if (!extent_blocks) extent_blocks = choose_default_extent_blocks(state, volume.size_bytes);
+  if (!extent_blocks) extent_blocks = choose_default_extent_blocks(state, volume);
   if (!std::has_single_bit(*extent_blocks) || *extent_blocks < cluster.extent_blocks ||
       *extent_blocks > kMaximumExtentBlocks) {
     return make_error(ErrorCode::invalid_argument,

@@ -352,6 +352,9 @@ void MoveScheduler::summarize_moves(LeaderRecord& record) const {
     const auto running = moves_.find(extent);
     if (running != moves_.end() && running->second->move.is_copying()) continue;
     if (blocked.extent_count++ == 0) blocked.reason = deferral.blocking_error->message;
+    if (const DiskClass disk_class = get_disk_class(controller_.get_map(), extent.volume)) {
+      ++blocked.class_extent_counts[*disk_class];
+    }
     const FoundEntry entry = controller_.get_map().find_entry(extent);
     if (!deferral.lacks_space() || entry == nullptr) continue;
     for (const DiskId disk : entry->current) {

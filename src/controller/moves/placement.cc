@@ -101,6 +101,17 @@ ReplicaSet replace_disk(ReplicaSet disks, DiskId source, DiskId target) {
   return disks;
 }
 
+DiskClass get_disk_class(const MapState& state, VolumeId volume) {
+  const VolumeRecord* record = state.find_volume(volume);
+  return record != nullptr ? record->settings.disk_class : std::nullopt;
+}
+
+std::string describe_target_kind(const Fleet& fleet, DiskClass disk_class) {
+  const bool is_restricted =
+      disk_class && !fleet.get_domains().get_group(get_other_kind(*disk_class)).disks.empty();
+  return is_restricted ? fmt::format("{} disk", get_kind_name(*disk_class)) : "disk";
+}
+
 bool Placement::is_usable(const ExtentEntry& entry, DiskId disk) const {
   return fleet_.is_writable(fleet_.get_disk(disk)) && !contains_disk(entry.evicted, disk);
 }
@@ -153,6 +164,7 @@ Violations Placement::count_violations(std::span<const DiskId> disks) const {
     const FailureDomains::Batch& batch = domains_.get_batch(disk);
     const auto batch_copy_count = count_copies(&Location::batch);
     count_if(Constraint::unreachable_disk, is_unreachable(disk));
+    count_if(Constraint::wrong_class, !is_in_class(batch.kind, disk_class_));
     count_if(Constraint::shared_rack, count_copies(&Location::rack) > 1);
     count_if(Constraint::flagged_disk, fleet_.get_disk(disk).record.is_flagged());
     count_if(Constraint::wholly_suspect, batch.is_suspect && batch_copy_count == kReplicaCount);
@@ -172,6 +184,10 @@ uint64_t Placement::get_extent_size(const Search& search) const {
 std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, DiskId target,
                                                      const Search& search) const {
   const bool is_member = contains_disk(search.members, target);
+  if (search.keeps_class && !is_member &&
+      !is_in_class(domains_.get_location(target).kind, disk_class_)) {
+    return std::nullopt;
+  }
   const uint64_t planned_bytes = get_planned_bytes(search.new_extent, target);
   if (!is_member &&
       !has_free_space(fleet_, target, planned_bytes + search.size_bytes, search.space_class)) {
@@ -261,11 +277,17 @@ std::optional<Placement::Choice> Placement::find_best_target(const DiskList& cho
     candidates.push_back(disk);
   };
   const auto disk_count = static_cast<uint32_t>(fleet_.get_disks().size());
+  const std::span<const DiskId> class_disks =
+      disk_class_ ? std::span(domains_.get_group(*disk_class_).disks) : std::span<const DiskId>();
+  const auto draw_disk = [&] {
+    if (!class_disks.empty()) return class_disks[get_random().draw_below(class_disks.size())];
+    return DiskId{1 + static_cast<uint32_t>(get_random().draw_below(disk_count))};
+  };
   bool needs_all_disks = true;
   if (disk_count > kExhaustiveFleetSize) {
     Violations unavoidable = count_violations(to_span(chosen));
     if (chosen.size() - unavoidable[Constraint::shared_rack] >=
-        domains_.get_expected_rack_count()) {
+        domains_.get_expected_rack_count(disk_class_)) {
       ++unavoidable[Constraint::shared_rack];
     }
     std::ranges::for_each(search.members, consider_disk);
@@ -277,7 +299,7 @@ std::optional<Placement::Choice> Placement::find_best_target(const DiskList& cho
       const std::span sample = std::span(storage).first(
           least > unavoidable ? sample_size : sample_size - candidates.size());
       for (DiskId& disk : sample) {
-        disk = DiskId{1 + static_cast<uint32_t>(get_random().draw_below(disk_count))};
+        disk = draw_disk();
         prefetch_disk(fleet_.get_disk(disk));
       }
       std::ranges::for_each(sample, consider_disk);
@@ -311,7 +333,8 @@ Result<ReplicaSet> Placement::place_new_extent(const NewExtentRequest& request) 
       .size_bytes = request.reserved_bytes,
       .space_class = request.reserved_bytes > 0 ? SpaceClass::client : SpaceClass::lost_copy,
       .new_extent = &request,
-      .needs_two_racks = needs_two_racks(request.reserved_bytes > 0)};
+      .needs_two_racks = needs_two_racks(request.reserved_bytes > 0),
+      .keeps_class = !request.is_repair};
   add_best_targets(chosen, search);
   const std::string_view racks = search.needs_two_racks ? " in at least 2 racks" : "";
   if (chosen.size() < kReplicaCount && request.reserved_bytes > 0) {
@@ -320,8 +343,9 @@ Result<ReplicaSet> Placement::place_new_extent(const NewExtentRequest& request) 
                       request.reserved_bytes, kReplicaCount, racks, chosen.size());
   }
   if (chosen.size() < kReplicaCount) {
-    return make_error(ErrorCode::retry, "an extent needs working disks on {} servers{}; found {}",
-                      kReplicaCount, racks, chosen.size());
+    return make_error(ErrorCode::retry, "an extent needs working {}s on {} servers{}; found {}",
+                      describe_target_kind(fleet_, disk_class_), kReplicaCount, racks,
+                      chosen.size());
   }
   // An early choice can take the only batch that the last rack has, so it is made again.
   for (size_t index = holder_count; index + 1 < kReplicaCount; ++index) {
@@ -356,6 +380,7 @@ ReplicaSet Placement::choose_write_set(const ExtentEntry& entry,
   const bool is_for_space = request.space_class == SpaceClass::client ||
                             std::ranges::any_of(entry.current, is_leaving_full_disk);
   search.needs_two_racks = needs_two_racks(is_for_space) && !is_in_one_rack(entry.current);
+  search.keeps_class = request.space_class == SpaceClass::client;
   // Stored data outranks the data that reserved volumes are yet to write.
   if (request.space_class == SpaceClass::repair &&
       !std::ranges::all_of(entry.current, is_readable)) {
@@ -388,6 +413,11 @@ ReplicaSet Placement::improve_write_set(const ExtentEntry& entry, Constraint goa
   if (limits[Constraint::unreachable_disk] > 0) goal = Constraint::unreachable_disk;
   if (limits[goal] == 0) return entry.current;
   --limits[goal];
+  if (goal == Constraint::wrong_class) {
+    limits[Constraint::shared_rack] =
+        std::max<uint8_t>(limits[Constraint::shared_rack],
+                          kReplicaCount - domains_.get_expected_rack_count(disk_class_));
+  }
   limits = relax_after(limits, std::max(goal, Constraint::reserved_space));
 
   Search search{.size_bytes = size_bytes,
@@ -438,11 +468,11 @@ ReplicaSet Placement::choose_drain_set(const ExtentEntry& entry, uint64_t size_b
   return improve_write_set(improved, Constraint::flagged_disk, size_bytes, excluded_disk);
 }
 
-ReplicaSet Placement::separate_batches(const ExtentEntry& entry, uint64_t size_bytes,
-                                       DiskId excluded_disk) const {
+ReplicaSet Placement::choose_rebalanced_set(const ExtentEntry& entry, uint64_t size_bytes,
+                                            DiskId excluded_disk) const {
   const Violations violations = count_violations(entry.current);
-  for (const Constraint goal :
-       {Constraint::wholly_suspect, Constraint::model_limit, Constraint::batch_limit}) {
+  for (const Constraint goal : {Constraint::wrong_class, Constraint::wholly_suspect,
+                                Constraint::model_limit, Constraint::batch_limit}) {
     if (violations[goal] == 0) continue;
     const ReplicaSet disks = improve_write_set(entry, goal, size_bytes, excluded_disk);
     if (disks != entry.current) return disks;

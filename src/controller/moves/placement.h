@@ -11,6 +11,8 @@ namespace evac {
 enum class Constraint : uint8_t {
   unreachable_disk,
   drained_target,
+  /// A copy is on another kind of disk than the volume's class.
+  wrong_class,
   shared_rack,
   flagged_disk,
   /// The target has room only above the limit of planned moves, or above that of clients.
@@ -53,6 +55,8 @@ struct NewExtentRequest {
   const BytesByDisk* planned_bytes = nullptr;
   /// As in VolumeRecord.
   uint8_t extent_size_shift = 0;
+  /// The extent replaces a lost one, so it leaves its class if it has no other target.
+  bool is_repair = false;
 };
 
 /// Returns a retry hint while the controller does not know which disks are available.
@@ -67,13 +71,21 @@ size_t renew_planned_budgets(Fleet& fleet);
 /// Returns the number of concurrent moves per target disk that keeps the disks busy.
 uint64_t get_moves_per_disk(const ClusterRecord& cluster);
 ReplicaSet replace_disk(ReplicaSet disks, DiskId source, DiskId target);
+DiskClass get_disk_class(const MapState& state, VolumeId volume);
+/// Returns "disk", "hdd disk" or "ssd disk". A fleet of only that kind needs no qualifier.
+std::string describe_target_kind(const Fleet& fleet, DiskClass disk_class);
 
 /// Chooses the disks for new extents, repair, replacement, drains and rebalancing. Of the targets
 /// with the least Violations, it takes the one with the lowest cost.
 class Placement {
  public:
-  Placement(const Fleet& fleet, const MapState& state)
-      : fleet_(fleet), domains_(fleet.get_domains()), state_(state) {}
+  Placement(const Fleet& fleet, const MapState& state, DiskClass disk_class = {})
+      : fleet_(fleet), domains_(fleet.get_domains()), state_(state), disk_class_(disk_class) {}
+  /// For the extents of `volume`, which need not exist.
+  Placement(const Fleet& fleet, const MapState& state, VolumeId volume)
+      : Placement(fleet, state, get_disk_class(state, volume)) {}
+
+  void set_disk_class(DiskClass disk_class) { disk_class_ = disk_class; }
 
   /// Returns the disks of a new extent, and counts it in the following choices.
   Result<ReplicaSet> place_new_extent(const NewExtentRequest& request = {});
@@ -91,9 +103,10 @@ class Placement {
   /// needs to end its exposure, and keeps its last flagged copy until the others have too.
   ReplicaSet choose_drain_set(const ExtentEntry& entry, uint64_t size_bytes,
                               DiskId excluded_disk = DiskId::none) const;
-  /// Like `improve_write_set`, for the first constraint on batches and models that has a move.
-  ReplicaSet separate_batches(const ExtentEntry& entry, uint64_t size_bytes,
-                              DiskId excluded_disk = DiskId::none) const;
+  /// Like `improve_write_set`, for the first constraint on classes, batches and models that has a
+  /// move.
+  ReplicaSet choose_rebalanced_set(const ExtentEntry& entry, uint64_t size_bytes,
+                                   DiskId excluded_disk = DiskId::none) const;
   /// True if `target` can replace `source` without a further violation, up to `last_constraint`.
   bool can_replace(const ReplicaSet& disks, DiskId source, DiskId target,
                    Constraint last_constraint) const;
@@ -121,6 +134,8 @@ class Placement {
     const NewExtentRequest* new_extent = nullptr;
     /// Rules out a set that lies in one rack.
     bool needs_two_racks = false;
+    /// Rules out new members of another kind than the class.
+    bool keeps_class = false;
   };
 
   struct Choice {
@@ -145,6 +160,7 @@ class Placement {
   const Fleet& fleet_;
   const FailureDomains& domains_;
   const MapState& state_;
+  DiskClass disk_class_;
   boost::unordered_flat_map<DiskId, uint32_t> placed_counts_;
 };
 

@@ -36,7 +36,8 @@ bool is_leaving_unreachable_rack(const ControllerState& controller, const Extent
   return violations[Constraint::shared_rack] > 0 && violations[Constraint::unreachable_disk] == 0 &&
          std::ranges::all_of(*entry.next, is_usable) &&
          std::ranges::all_of(entry.evicted, is_usable) &&
-         fleet.get_domains().get_expected_rack_count() == kReplicaCount;
+         fleet.get_domains().get_expected_rack_count(
+             fleet.get_domains().find_common_kind(*entry.next)) == kReplicaCount;
 }
 
 bool ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,

@@ -18,6 +18,9 @@ constexpr size_t kMaximumAttempts = 8192;
 constexpr size_t kAttemptsPerMove = 16;
 constexpr size_t kSampledExtentsPerDisk = 64;
 constexpr size_t kScannedExtents = 32768;
+/// A search that fails examines every disk.
+constexpr size_t kFailedSearchesPerVolume = 16;
+constexpr size_t kMaximumFailedSearches = 64;
 
 }  // namespace
 
@@ -38,21 +41,79 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_moves(size_t 
   if (!has_blocked_moves()) {
     if (auto proposals = select_limit_moves(maximum_count); !proposals.empty()) return proposals;
   }
-  const std::vector<Level> levels = list_uneven_levels();
-  return select_fill_moves(levels, levels, maximum_count, Purpose::leveling);
+  std::vector<Proposal> proposals;
+  for (const DiskKind kind : kDiskKinds) {
+    const std::vector<Level> levels = list_uneven_levels(kind);
+    select_fill_moves(levels, levels, maximum_count, Purpose::leveling, proposals);
+  }
+  return proposals;
 }
 
 std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_room_moves(
     size_t running_count) {
-  std::vector<Level> targets = list_levels(Purpose::making_room);
+  std::vector<Level> targets = list_levels(Purpose::making_room, std::nullopt);
   const auto sources = std::ranges::partition(
       targets, [&](const Level& level) { return !is_overfull(fleet_, level.disk); });
   if (sources.empty()) return {};
   const std::span other_levels(targets.begin(), sources.begin());
   std::ranges::sort(sources);
   std::ranges::sort(other_levels);
-  return select_fill_moves(other_levels, sources, count_startable_moves(running_count),
-                           Purpose::making_room);
+  std::vector<Proposal> proposals;
+  // The emptiest disks can all have a kind that no source may use.
+  for (const DiskKind kind : kDiskKinds) {
+    std::vector<Level> kind_levels;
+    std::ranges::copy_if(other_levels, std::back_inserter(kind_levels), [&](const Level& level) {
+      return fleet_.get_disk(level.disk).record.kind == kind;
+    });
+    select_fill_moves(kind_levels, sources, count_startable_moves(running_count),
+                      Purpose::making_room, proposals);
+  }
+  return proposals;
+}
+
+/// Each call starts at a random volume and extent, so those that cannot move delay no others.
+std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_class_moves(
+    size_t running_count) const {
+  if (!fleet_.get_domains().has_both_kinds()) return {};
+  const auto volumes = fleet_.get_census().list_misplaced_volumes(state_);
+  if (volumes.empty()) return {};
+  const ClusterRecord& cluster = *state_.get_cluster();
+  std::vector<Proposal> proposals;
+  size_t scanned_count = 0;
+  size_t failure_count = 0;
+  const size_t first_volume = get_random().draw_below(volumes.size());
+  for (size_t offset = 0; offset < volumes.size(); ++offset) {
+    const VolumeRecord& volume = *volumes[(first_volume + offset) % volumes.size()];
+    const DiskKind kind = *volume.settings.disk_class;
+    // Blocked drains and repairs get the space first.
+    if (state_.get_leader() && state_.get_leader()->blocked.class_extent_counts[kind] > 0 &&
+        has_blocked_moves())
+      continue;
+    const size_t move_limit =
+        fleet_.get_domains().get_group(kind).disks.size() * get_moves_per_disk(cluster);
+    const size_t maximum_count = std::min(move_limit - std::min(running_count, move_limit),
+                                          count_startable_moves(running_count));
+    const size_t failure_limit =
+        std::min(failure_count + kFailedSearchesPerVolume, kMaximumFailedSearches);
+    const Placement placement(fleet_, state_, kind);
+    const uint32_t extent_count = state_.get_extent_count(volume.id);
+    const auto first_index = static_cast<uint32_t>(get_random().draw_below(extent_count));
+    for (uint32_t count = 0; count < extent_count && scanned_count < kScannedExtents &&
+                             failure_count < failure_limit && proposals.size() < maximum_count;
+         ++count, ++scanned_count) {
+      const ExtentId extent{volume.id, (first_index + count) % extent_count};
+      const FoundEntry entry = find_settled_entry(extent, Purpose::class_change);
+      if (entry == nullptr || fleet_.get_domains().find_common_kind(entry->current) == kind)
+        continue;
+      if (placement.improve_write_set(*entry, Constraint::wrong_class,
+                                      state_.get_extent_size(volume.id)) == entry->current) {
+        ++failure_count;
+      } else {
+        proposals.push_back({extent});
+      }
+    }
+  }
+  return proposals;
 }
 
 bool RebalanceSelector::has_blocked_moves() const {
@@ -62,7 +123,7 @@ bool RebalanceSelector::has_blocked_moves() const {
 bool RebalanceSelector::is_healthy(DiskId disk, Purpose purpose) const {
   const FleetDisk& candidate = fleet_.get_disk(disk);
   const bool is_settled = get_now() >= candidate.condition_change_time + kSettlingTime;
-  return (is_settled || purpose == Purpose::making_room) && fleet_.is_writable(candidate) &&
+  return (is_settled || purpose != Purpose::leveling) && fleet_.is_writable(candidate) &&
          !candidate.record.is_flagged() && candidate.report.degraded_extent_count == 0 &&
          !Placement(fleet_, state_).is_unreachable(disk);
 }
@@ -80,7 +141,6 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_limit_moves(
   const FailureDomains& domains = fleet_.get_domains();
   const ExtentCensus& census = fleet_.get_census();
   if (census.count_over_limit(domains) + census.count_wholly_suspect(domains) == 0) return {};
-  const Placement placement(fleet_, state_);
   std::vector<Proposal> proposals;
   size_t attempt_count = 0;
   for (size_t count = 0; count < kScannedExtents && attempt_count < kMaximumProposals &&
@@ -95,9 +155,12 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_limit_moves(
     }
     ++scan_position_.index;
     const FoundEntry entry = find_settled_entry(extent, Purpose::leveling);
-    if (entry == nullptr || placement.count_violations(entry->current) == Violations()) continue;
+    if (entry == nullptr ||
+        Placement(fleet_, state_).count_violations(entry->current) == Violations())
+      continue;
     ++attempt_count;
-    if (placement.separate_batches(*entry, state_.get_extent_size(extent.volume)) !=
+    if (Placement(fleet_, state_, extent.volume)
+            .choose_rebalanced_set(*entry, state_.get_extent_size(extent.volume)) !=
         entry->current) {
       proposals.push_back({extent});
     }
@@ -128,34 +191,37 @@ std::vector<ExtentId> RebalanceSelector::sample_extents(DiskId disk) const {
 }
 
 /// Returns the healthy disks.
-std::vector<RebalanceSelector::Level> RebalanceSelector::list_levels(Purpose purpose) const {
+std::vector<RebalanceSelector::Level> RebalanceSelector::list_levels(Purpose purpose,
+                                                                     DiskClass disk_class) const {
   std::vector<Level> levels;
   for (const FleetDisk& disk : fleet_.get_disks()) {
     const DiskId id = disk.record.id;
-    if (is_healthy(id, purpose)) levels.emplace_back(get_fill_level(fleet_, id), id);
+    if (is_in_class(disk.record.kind, disk_class) && is_healthy(id, purpose))
+      levels.emplace_back(get_fill_level(fleet_, id), id);
   }
   return levels;
 }
 
-/// Returns the healthy disks, the emptiest first; none if they are level.
-std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels() {
-  std::vector<Level> levels = list_levels(Purpose::leveling);
+/// Returns the healthy disks of `kind`, the emptiest first; none if they are level.
+std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels(DiskKind kind) {
+  bool& is_leveling = is_leveling_[kind];
+  std::vector<Level> levels = list_levels(Purpose::leveling, kind);
   const bool is_disk_absent = std::cmp_less(
-      levels.size(), std::ranges::count_if(fleet_.get_disks(), [](const FleetDisk& disk) {
-        return disk.record.has_capacity() && !disk.record.is_flagged();
+      levels.size(), std::ranges::count_if(fleet_.get_disks(), [&](const FleetDisk& disk) {
+        return disk.record.kind == kind && disk.record.has_capacity() && !disk.record.is_flagged();
       }));
-  is_leveling_ |= std::ranges::any_of(levels, [&](const Level& level) {
+  is_leveling |= std::ranges::any_of(levels, [&](const Level& level) {
     return fleet_.get_disk(level.disk).report.usage.get_overcommitted_bytes() > 0;
   });
   if (levels.size() <= kReplicaCount) return {};
   // Any difference may be what keeps a blocked extent from its only possible targets.
-  is_leveling_ |= has_blocked_moves();
+  is_leveling |= has_blocked_moves();
   const auto [lowest, highest] = std::ranges::minmax(levels);
   const bool has_gap = highest.fill - lowest.fill >
-                       (is_leveling_ ? get_gap(kStopFillGap, kStopExtentGap, lowest, highest)
-                                     : get_gap(kStartFillGap, kStartExtentGap, lowest, highest));
+                       (is_leveling ? get_gap(kStopFillGap, kStopExtentGap, lowest, highest)
+                                    : get_gap(kStartFillGap, kStartExtentGap, lowest, highest));
   // The absent disk may be the one that is being filled.
-  is_leveling_ = has_gap || (is_leveling_ && is_disk_absent);
+  is_leveling = has_gap || (is_leveling && is_disk_absent);
   if (!has_gap) return {};
   std::ranges::sort(levels);
   return levels;
@@ -163,17 +229,16 @@ std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels() {
 
 /// Both lists are in ascending order. Any sufficiently fuller disk is a source, because racks can
 /// confine a target to few sources.
-std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
-    std::span<const Level> targets, std::span<const Level> all_sources, size_t maximum_count,
-    Purpose purpose) {
+void RebalanceSelector::select_fill_moves(std::span<const Level> targets,
+                                          std::span<const Level> all_sources, size_t maximum_count,
+                                          Purpose purpose, std::vector<Proposal>& proposals) {
   const bool makes_room = purpose == Purpose::making_room;
   const bool is_space_needed = makes_room || has_blocked_moves();
   const FailureDomains& domains = fleet_.get_domains();
-  const Placement placement(fleet_, state_);
   const uint64_t moves_per_disk = get_moves_per_disk(*state_.get_cluster());
-  std::vector<Proposal> proposals;
   std::map<DiskId, std::vector<ExtentId>> samples;
   ExtentSet selected;
+  for (const Proposal& proposal : proposals) selected.insert(proposal.extent);
   size_t attempt_count = 0;
   // The emptiest disk that can be filled. Its sources are no targets, or data would move twice.
   const Level* first_target = nullptr;
@@ -212,7 +277,8 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
       const Constraint last_constraint =
           do_batches_yield ? Constraint::wholly_suspect : Constraint::elevated_risk_target;
       if (entry != nullptr &&
-          placement.can_replace(entry->current, source.disk, target.disk, last_constraint) &&
+          Placement(fleet_, state_, extent.volume)
+              .can_replace(entry->current, source.disk, target.disk, last_constraint) &&
           selected.insert(extent).second) {
         proposals.push_back({extent, source.disk, target.disk, makes_room});
         ++copy_count;
@@ -220,7 +286,6 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
     }
     if (first_target == nullptr && copy_count > 0) first_target = &target;
   }
-  return proposals;
 }
 
 }  // namespace evac

@@ -12,12 +12,13 @@ bool is_overfull(const Fleet& fleet, DiskId disk, uint64_t departing_bytes = 0);
 /// of disks and a constant, whatever the size of the map.
 class RebalanceSelector {
  public:
-  /// For this long after a change of its condition, a disk takes part only in making room.
+  /// For this long after a change of its condition, a disk takes no part in leveling.
   static constexpr Duration kSettlingTime = 15s;
 
   struct Proposal {
     ExtentId extent;
-    /// Both are DiskId::none if the move restores a copy limit; placement then chooses them.
+    /// Both are DiskId::none if the move restores a class or a copy limit; placement then chooses
+    /// them.
     DiskId source = DiskId::none;
     DiskId target = DiskId::none;
     /// The source is overfull.
@@ -30,9 +31,11 @@ class RebalanceSelector {
   std::vector<Proposal> select_moves(size_t running_count = 0);
   /// Likewise, but only moves from overfull disks.
   std::vector<Proposal> select_room_moves(size_t running_count = 0);
+  /// Likewise, but only moves of one copy each into the class of its volume.
+  std::vector<Proposal> select_class_moves(size_t running_count = 0) const;
 
  private:
-  enum class Purpose : uint8_t { leveling, making_room };
+  enum class Purpose : uint8_t { leveling, making_room, class_change };
 
   struct Level {
     double fill = 0;
@@ -48,18 +51,18 @@ class RebalanceSelector {
   double get_gap(double fill_gap, double extent_count, const Level& first,
                  const Level& second) const;
   std::vector<Proposal> select_limit_moves(size_t maximum_count);
-  std::vector<Level> list_levels(Purpose purpose) const;
-  std::vector<Level> list_uneven_levels();
-  std::vector<Proposal> select_fill_moves(std::span<const Level> targets,
-                                          std::span<const Level> all_sources, size_t maximum_count,
-                                          Purpose purpose);
+  std::vector<Level> list_levels(Purpose purpose, DiskClass disk_class) const;
+  std::vector<Level> list_uneven_levels(DiskKind kind);
+  /// Appends to `proposals` until it has `maximum_count` elements.
+  void select_fill_moves(std::span<const Level> targets, std::span<const Level> all_sources,
+                         size_t maximum_count, Purpose purpose, std::vector<Proposal>& proposals);
   std::vector<ExtentId> sample_extents(DiskId disk) const;
 
   const Fleet& fleet_;
   const MapState& state_;
   /// The fill levels have exceeded the wide gap, and not yet come within the narrow one. The map
   /// does not record this, so a new leader assumes that its predecessor was leveling.
-  bool is_leveling_ = state_.get_extent_count() > 0;
+  ByKind<bool> is_leveling_{state_.get_extent_count() > 0, state_.get_extent_count() > 0};
   /// The position of the cyclic scan for extents that exceed a copy limit.
   ExtentId scan_position_;
 };

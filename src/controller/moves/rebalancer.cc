@@ -35,16 +35,22 @@ Task<void> Rebalancer::run() {
 
 std::vector<Rebalancer::Proposal> Rebalancer::select_moves() {
   const Settings& settings = controller_.get_map().get_settings();
-  if (!settings.is_rebalancing_enabled || !controller_.check_reconciled()) return {};
+  if (!controller_.check_reconciled()) return {};
   const size_t running_count = std::ranges::count_if(moves_, [](const auto& element) {
     return element.second.state == RunningMove::State::moving;
   });
   std::vector<Proposal> proposals;
-  if (get_now() >= room_start_time_) proposals = selector_.select_room_moves(running_count);
-  if (get_now() >= start_time_ && !settings.is_evacuation_paused &&
-      scheduler_load_ == SchedulerLoad::idle) {
-    std::ranges::move(selector_.select_moves(running_count + proposals.size()),
+  const auto append_proposals = [&](auto select) {
+    std::ranges::move(std::invoke(select, selector_, running_count + proposals.size()),
                       std::back_inserter(proposals));
+  };
+  const bool is_idle = !settings.is_evacuation_paused && scheduler_load_ == SchedulerLoad::idle;
+  if (get_now() >= room_start_time_) {
+    if (settings.is_rebalancing_enabled) append_proposals(&RebalanceSelector::select_room_moves);
+    if (is_idle) append_proposals(&RebalanceSelector::select_class_moves);
+  }
+  if (get_now() >= start_time_ && is_idle && settings.is_rebalancing_enabled) {
+    append_proposals(&RebalanceSelector::select_moves);
   }
   return proposals;
 }

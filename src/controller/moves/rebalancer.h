@@ -13,8 +13,8 @@ enum class SchedulerLoad : uint8_t {
   idle,
 };
 
-/// Run by the leader: makes room on overfull disks, restores the copy limits of batches, and evens
-/// out the disks' fill levels.
+/// Run by the leader: makes room on overfull disks, restores classes and the copy limits of
+/// batches, and evens out the disks' fill levels.
 ///
 /// The map does not show why a transition was started. One that is interrupted therefore looks like
 /// any other that nothing calls for, and MoveScheduler cancels it.
@@ -31,7 +31,7 @@ class Rebalancer {
   void set_scheduler_load(SchedulerLoad load);
   /// Abandons the moves with a disk whose condition has changed since their start.
   void cancel_outdated_moves();
-  /// Abandons all moves. For kSettlingTime, only moves that make room start.
+  /// Abandons all moves. For kSettlingTime, only moves that make room or restore a class start.
   void interrupt_moves();
   bool is_moving(ExtentId extent) const;
 
@@ -56,7 +56,7 @@ class Rebalancer {
   ReachabilityMonitor& reachability_;
   RebalanceSelector selector_;
   TimePoint start_time_ = get_now() + RebalanceSelector::kSettlingTime;
-  /// Like `start_time_`, for the moves that make room.
+  /// Like `start_time_`, for the moves that make room or restore a class.
   TimePoint room_start_time_;
   SchedulerLoad scheduler_load_ = SchedulerLoad::queueing;
   Signal load_decreased_;

@@ -92,10 +92,10 @@ void evict_server(const MapState& state, DiskId disk, ExtentEntry& entry) {
 
 }  // namespace
 
-Result<ReplicaSet> ReplicaReplacer::choose_set(const ExtentEntry& entry,
+Result<ReplicaSet> ReplicaReplacer::choose_set(VolumeId volume, const ExtentEntry& entry,
                                                const PlacementRequest& request) const {
   const ReplicaSet target =
-      Placement(controller_.fleet, controller_.get_map()).choose_write_set(entry, request);
+      Placement(controller_.fleet, controller_.get_map(), volume).choose_write_set(entry, request);
   if (!contains_disk(target, request.excluded_disk)) return target;
   return make_error(ErrorCode::no_space,
                     "no other server has a working disk with {} free bytes for the third copy",
@@ -131,7 +131,7 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
   };
   DiskList refreshed_disks = entry.get_active_members();
   while (true) {
-    const ReplicaSet target = EVAC_CO_TRY(choose_set(entry, placement));
+    const ReplicaSet target = EVAC_CO_TRY(choose_set(request.extent.volume, entry, placement));
     if (!is_repair && std::ranges::any_of(target, is_full_member)) {
       co_return make_error(ErrorCode::no_space,
                            "no other servers have {} free bytes for the copies on full disks",
@@ -154,14 +154,14 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
 
 /// A client that cannot reach a disk may miss its whole rack, and each further unreachable member
 /// would stall the write again. If the cluster allows, the leader then restores distinct racks.
-Result<ReplicaSet> ReplicaReplacer::choose_reachable_set(const ExtentEntry& entry,
+Result<ReplicaSet> ReplicaReplacer::choose_reachable_set(VolumeId volume, const ExtentEntry& entry,
                                                          const PlacementRequest& request) const {
   const MapState& state = controller_.get_map();
   const std::string& rack = state.find_disk(request.excluded_disk)->rack;
   const auto choose_outside = [&](ExtentEntry candidate) {
     std::erase_if(candidate.evicted,
                   [&](DiskId disk) { return contains_disk(entry.get_write_set(), disk); });
-    return choose_set(candidate, request);
+    return choose_set(volume, candidate, request);
   };
   ExtentEntry without_rack = entry;
   for (const FleetDisk& disk : controller_.fleet.get_disks()) {
@@ -212,7 +212,9 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
     }
     if (!request.accepts_short_set) EVAC_CO_TRY(target);
   } else {
-    target = is_partition ? choose_reachable_set(entry, placement) : choose_set(entry, placement);
+    const VolumeId volume = request.extent.volume;
+    target = is_partition ? choose_reachable_set(volume, entry, placement)
+                          : choose_set(volume, entry, placement);
   }
   if (is_writable && is_busy && !request.is_unreachable &&
       !(target && can_replace_busy_disk(fleet, entry, request.disk) &&

@@ -17,8 +17,9 @@ class ReplicaReplacer {
                                        const ObservedEntry& observed);
 
  private:
-  Result<ReplicaSet> choose_set(const ExtentEntry& entry, const PlacementRequest& request) const;
-  Result<ReplicaSet> choose_reachable_set(const ExtentEntry& entry,
+  Result<ReplicaSet> choose_set(VolumeId volume, const ExtentEntry& entry,
+                                const PlacementRequest& request) const;
+  Result<ReplicaSet> choose_reachable_set(VolumeId volume, const ExtentEntry& entry,
                                           const PlacementRequest& request) const;
   Task<Result<ReplicaSet>> choose_set_with_space(const ReplaceReplicaRequest& request,
                                                  const ObservedEntry& observed, ExtentEntry& entry);

@@ -21,10 +21,10 @@ uint64_t round_up_disk_size(uint64_t size_bytes) {
   return divide_rounding_up(size_bytes, step_bytes) * step_bytes;
 }
 
-size_t count_racks(const Fleet& fleet) {
+size_t count_racks(const Fleet& fleet, DiskKind kind) {
   std::set<uint32_t> racks;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (disk.record.presence == DiskPresence::removed) continue;
+    if (disk.record.presence == DiskPresence::removed || disk.record.kind != kind) continue;
     racks.insert(fleet.get_domains().get_location(disk.record.id).rack);
   }
   return racks.size();
@@ -40,26 +40,32 @@ void Shortfall::add_copy(DiskId disk, uint64_t size_bytes) {
 /// A copy can go to its own rack, and to any other but the two of its peers. With three racks, each
 /// thus needs room for its own copies. With more, any copy can take the room of another, so the
 /// racks that remain for one copy must have room for all.
-std::vector<RackShortfall> Shortfall::list_racks() const {
+void Shortfall::add_racks(DiskKind kind, std::vector<RackShortfall>& shortfalls) const {
   std::map<std::string, uint64_t> rack_bytes;
   uint64_t total_bytes = 0;
   for (const auto& [disk, byte_count] : disk_bytes_) {
+    if (fleet_.get_disk(disk).record.kind != kind) continue;
     rack_bytes[fleet_.get_disk(disk).record.rack] += byte_count;
     total_bytes += byte_count;
   }
-  if (rack_bytes.size() > 1 && count_racks(fleet_) > kReplicaCount) {
+  if (rack_bytes.size() > 1 && count_racks(fleet_, kind) > kReplicaCount) {
     const size_t usable_count = std::max(rack_bytes.size(), kReplicaCount) - (kReplicaCount - 1);
     // Each of several racks can be left with less room than one copy needs.
     const uint64_t share_bytes =
         total_bytes / usable_count + (usable_count > 1 ? largest_copy_bytes_ : 0);
     std::ranges::fill(rack_bytes | std::views::values, share_bytes);
   }
-  std::vector<RackShortfall> shortfalls;
-  shortfalls.reserve(rack_bytes.size());
+  const bool is_only_kind = fleet_.get_domains().get_group(get_other_kind(kind)).disks.empty();
   for (const auto& [rack, byte_count] : rack_bytes) {
     shortfalls.push_back(
-        {rack, round_up_disk_size(divide_rounding_up(byte_count * 100, kLowestPlannedPercent))});
+        {rack, round_up_disk_size(divide_rounding_up(byte_count * 100, kLowestPlannedPercent)),
+         is_only_kind ? DiskClass() : kind});
   }
+}
+
+std::vector<RackShortfall> Shortfall::list_racks() const {
+  std::vector<RackShortfall> shortfalls;
+  for (const DiskKind kind : kDiskKinds) add_racks(kind, shortfalls);
   std::ranges::sort(shortfalls, [](const RackShortfall& left, const RackShortfall& right) {
     return std::tie(right.byte_count, left.rack) < std::tie(left.byte_count, right.rack);
   });

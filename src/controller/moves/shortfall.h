@@ -15,6 +15,9 @@ class Shortfall {
   std::vector<RackShortfall> list_racks() const;
 
  private:
+  /// Adds what the copies on disks of `kind` need.
+  void add_racks(DiskKind kind, std::vector<RackShortfall>& shortfalls) const;
+
   const Fleet& fleet_;
   boost::unordered_flat_map<DiskId, uint64_t> disk_bytes_;
   uint64_t largest_copy_bytes_ = 0;

@@ -11,9 +11,11 @@ typename Map::mapped_type get_or_zero(const Map& map, typename Map::key_type key
 
 }  // namespace
 
-WritableCapacity::WritableCapacity(const Fleet& fleet) {
+WritableCapacity::WritableCapacity(const Fleet& fleet, DiskClass disk_class) {
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (!fleet.is_writable(disk) || disk.record.is_flagged()) continue;
+    if (!fleet.is_writable(disk) || disk.record.is_flagged() ||
+        !is_in_class(disk.record.kind, disk_class))
+      continue;
     ++disk_count;
     total_bytes += disk.record.capacity_bytes;
     bytes_by_server[disk.server_number] += disk.record.capacity_bytes;

@@ -6,7 +6,7 @@ namespace evac {
 
 /// The disks that can take new extents.
 struct WritableCapacity {
-  explicit WritableCapacity(const Fleet& fleet);
+  explicit WritableCapacity(const Fleet& fleet, DiskClass disk_class = {});
 
   uint64_t disk_count = 0;
   uint64_t total_bytes = 0;

@@ -20,13 +20,35 @@ uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume)
   const uint64_t unit_count =
       divide_rounding_up(volume.size_bytes, volume.stripe_unit_blocks * kBlockSize);
   // More extents than disks would add only seeks.
+  const auto can_hold_volume = [&](const DiskRecord& disk) {
+    return disk.has_capacity() && is_in_class(disk.kind, volume.settings.disk_class);
+  };
   const uint64_t disk_count = std::ranges::distance(state.get_disks() | std::views::values |
-                                                    std::views::filter(&DiskRecord::has_capacity) |
+                                                    std::views::filter(can_hold_volume) |
                                                     std::views::take(kDefaultStripeWidth));
   return std::min(unit_count, disk_count);
 }
 
 }  // namespace
+
+Result<void> check_disk_class(const FailureDomains& domains, DiskKind kind) {
+  if (domains.can_hold_extents(kind)) return {};
+  const FailureDomains::KindGroup& group = domains.get_group(kind);
+  return make_error(
+      ErrorCode::invalid_argument,
+      "class={0} needs {0} disks on {1} servers{2}, but the cluster has server_count={3} "
+      "rack_count={4} with them; see the KIND column of `evac disk list`",
+      get_kind_name(kind), kReplicaCount,
+      domains.get_expected_rack_count() > 1 ? " in at least 2 racks" : "", group.server_count,
+      group.rack_count);
+}
+
+DiskClass choose_default_class(const FailureDomains& domains) {
+  for (const DiskKind kind : kDiskKinds) {
+    if (domains.can_hold_extents(kind)) return kind;
+  }
+  return std::nullopt;
+}
 
 Result<void> choose_stripes(const MapState& state, std::optional<uint32_t> width,
                             std::optional<uint32_t> unit_blocks, VolumeRecord& volume) {
@@ -55,6 +77,7 @@ VolumePlacement::VolumePlacement(const Fleet& fleet,
                                  uint64_t reserved_bytes)
     : fleet_(fleet),
       id_(volume.id),
+      disk_class_(volume.settings.disk_class),
       layout_(*state.get_cluster(), volume),
       extent_size_shift_(volume.extent_size_shift),
       previous_reserved_bytes_(volume.reserved_bytes),
@@ -71,7 +94,7 @@ void VolumePlacement::start_transaction(const MapState& state) {
     }
   }
   planned_bytes_ = committed_bytes_;
-  placement_.emplace(fleet_, state);
+  placement_.emplace(fleet_, state, disk_class_);
   group_plan_.clear();
   if (!spread_) return;
   spread_->start_group();

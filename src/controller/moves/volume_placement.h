@@ -5,6 +5,11 @@
 
 namespace evac {
 
+/// Returns an error that names what is missing, unless the disks of `kind` can hold a volume.
+Result<void> check_disk_class(const FailureDomains& domains, DiskKind kind);
+/// Returns the first kind whose disks can hold a volume.
+DiskClass choose_default_class(const FailureDomains& domains);
+
 /// Sets the stripes of a new volume. An absent value is the default for its size and cluster.
 Result<void> choose_stripes(const MapState& state, std::optional<uint32_t> width,
                             std::optional<uint32_t> unit_blocks, VolumeRecord& volume);
@@ -30,6 +35,7 @@ class VolumePlacement {
 
   const Fleet& fleet_;
   VolumeId id_;
+  DiskClass disk_class_;
   VolumeLayout layout_;
   uint8_t extent_size_shift_;
   uint64_t previous_reserved_bytes_;

@@ -110,7 +110,8 @@ class CompletionPlanner {
     plan_.loss_events.push_back(encode_loss_event(plan_.cluster, volume, extent.index));
     const auto is_lost = [&](DiskId disk) { return plan_.table.get_disk(disk).record.is_lost(); };
     if (std::ranges::all_of(entry.current, is_lost)) {
-      entry.current = EVAC_TRY(placement_.place_new_extent());
+      placement_.set_disk_class(volume.settings.disk_class);
+      entry.current = EVAC_TRY(placement_.place_new_extent({.is_repair = true}));
     }
     return entry;
   }

@@ -116,6 +116,10 @@ class Describer {
   Description operator()(const FinishTransferRequest& request) const {
     return {"finish transfer", get_name(request.volume)};
   }
+  Description operator()(const ConfigureVolumeRequest& request) const {
+    return {"volume set-class", get_name(request.volume),
+            fmt::format("class={}", get_kind_name(request.disk_class.value_or(DiskKind::hdd)))};
+  }
   Description operator()(const StartMaintenanceRequest& request) const {
     return {request.is_check_only ? "maintenance check" : "maintenance start", "",
             fmt::format("{} duration={} force={}", describe_targets(request.targets),
@@ -268,7 +272,8 @@ RequestDescription describe_request(const MapState& state, Method method, std::s
       AddDiskRequest, AcceptSalvageRequest, AcceptBlockLossRequest, InjectFaultsRequest,
       CreateSnapshotRequest, DeleteSnapshotsRequest, LockSnapshotsRequest, HoldSnapshotsRequest,
       SetSnapshotPolicyRequest, SetGroupRequest, BeginTransferRequest, FinishTransferRequest,
-      SetMirrorRoleRequest>(state, method, body.size() <= kMaximumDecodedSize ? body : "");
+      SetMirrorRoleRequest, ConfigureVolumeRequest>(state, method,
+                                                    body.size() <= kMaximumDecodedSize ? body : "");
 }
 
 }  // namespace evac

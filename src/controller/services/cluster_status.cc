@@ -8,6 +8,7 @@
 #include "controller/moves/extent_condition.h"
 #include "controller/moves/placement.h"
 #include "controller/services/awaited_disks.h"
+#include "controller/services/class_status.h"
 #include "controller/services/flash_status.h"
 #include "controller/services/health_checks.h"
 #include "controller/services/missing_logs.h"
@@ -153,6 +154,7 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
   }
   controller.latency.summarize_latencies(status);
   status.capacity = compute_capacity_status(controller.fleet, state);
+  status.classes = summarize_classes(controller.fleet, state);
   status.batches = summarize_batches(controller.fleet, state);
   add_health_checks(status, run_health_checks(controller, status));
   co_return status;

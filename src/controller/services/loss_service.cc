@@ -36,7 +36,7 @@ bool is_lost(const MapState& state, const ExtentEntry& entry) {
 
 /// The surviving members stay, because their blocks are closer to the lost ones than zeros are.
 /// Precondition: `is_lost(state, entry)`.
-Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& state,
+Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& state, VolumeId volume,
                                          ExtentEntry entry) {
   DiskList survivors;
   DiskList lost_disks;
@@ -45,7 +45,8 @@ Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& sta
     if (record.presence == DiskPresence::offline) return make_absent_disk_error(record);
     (record.is_lost() ? lost_disks : survivors).push_back(disk);
   }
-  const Result<ReplicaSet> disks = Placement(fleet, state).place_new_extent({.holders = survivors});
+  const Result<ReplicaSet> disks =
+      Placement(fleet, state, volume).place_new_extent({.holders = survivors, .is_repair = true});
   if (!disks) return make_error(ErrorCode::no_space, "{}", disks.error().message);
   entry.omitted_member = DiskId::none;
   entry.omitted_members.clear();
@@ -106,7 +107,7 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
           if (state.find_volume(request.volume) == nullptr) return {};
           ExtentPage page = state.decode_page(extent);
           page[index % kEntriesPerPage] =
-              EVAC_TRY(replace_lost_members(controller_.fleet, state, *entry));
+              EVAC_TRY(replace_lost_members(controller_.fleet, state, request.volume, *entry));
           record_accepted_loss(page[index % kEntriesPerPage]);
           record_member_change(page[index % kEntriesPerPage], *entry,
                                controller_.cache.get_timeline());

@@ -3,6 +3,7 @@
 #include "config/units.h"
 #include "controller/fleet/disk_risk.h"
 #include "controller/moves/placement.h"
+#include "controller/services/class_status.h"
 #include "controller/services/health_checks.h"
 
 namespace evac {
@@ -31,9 +32,8 @@ void check_blocked_extents(const ClusterStatus& status, Checks& checks) {
   if (status.extents_blocked == 0) return;
   std::vector<std::string> additions;
   additions.reserve(status.rack_shortfalls.size());
-  for (const auto& [rack, byte_count] : status.rack_shortfalls) {
-    additions.push_back(fmt::format("{} in {}", format_size(byte_count), rack));
-  }
+  std::ranges::transform(status.rack_shortfalls, std::back_inserter(additions),
+                         describe_rack_shortfall);
   checks.push_back(
       {"extents_blocked", CheckSeverity::degraded,
        fmt::format("{} extents cannot move: {}", status.extents_blocked, status.blocked_reason),
@@ -61,6 +61,11 @@ void check_racks(const Fleet& fleet, const MapState& state, Checks& checks) {
     checks.push_back({"too_few_racks", CheckSeverity::info,
                       fmt::format("Only {} racks have disks in service", rack_count),
                       "Add servers in further racks, so that a rack can fail without an outage."});
+  } else if (!fleet.get_domains().has_three_racks_per_class() && state.get_extent_count() > 0) {
+    checks.push_back(
+        {"too_few_racks", CheckSeverity::info,
+         "The disks in service of one class are in fewer than 3 racks",
+         "Add disks of that kind in further racks, so that a rack can fail without an outage."});
   }
 }
 
@@ -128,14 +133,16 @@ void check_disks(const Fleet& fleet, const MapState& state, Checks& checks) {
   }
 }
 
-void check_free_space(const Fleet& fleet, const MapState& state, Checks& checks) {
+/// Returns true if it adds a check.
+bool check_free_space(const Fleet& fleet, const MapState& state, DiskClass disk_class,
+                      Checks& checks) {
   std::set<uint32_t> servers;
   std::set<uint32_t> servers_with_room;
   // A write that a full disk refuses succeeds if its whole extent can move.
   const uint64_t extent_size = state.get_cluster()->get_extent_size();
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (servers_with_room.size() == kReplicaCount) return;
-    if (!disk.record.has_capacity()) continue;
+    if (servers_with_room.size() == kReplicaCount) return false;
+    if (!disk.record.has_capacity() || !is_in_class(disk.record.kind, disk_class)) continue;
     const uint32_t server = fleet.get_domains().get_location(disk.record.id).server;
     servers.insert(server);
     if (!fleet.is_available(disk) ||
@@ -144,12 +151,14 @@ void check_free_space(const Fleet& fleet, const MapState& state, Checks& checks)
       servers_with_room.insert(server);
     }
   }
-  if (servers_with_room.size() >= std::min(servers.size(), kReplicaCount)) return;
+  if (servers_with_room.size() >= std::min(servers.size(), kReplicaCount)) return false;
   checks.push_back(
       {"cluster_full", CheckSeverity::degraded,
-       fmt::format("Only {} servers have free space, so writes of new blocks can fail",
-                   servers_with_room.size()),
+       fmt::format("Only {} servers have free space{}, so writes of new blocks can fail",
+                   servers_with_room.size(),
+                   disk_class ? fmt::format(" on {} disks", get_kind_name(*disk_class)) : ""),
        "Add disks to servers in three racks, delete or trim data, or unreserve a volume."});
+  return true;
 }
 
 void check_capacity(const CapacityStatus& capacity, Checks& checks) {
@@ -222,6 +231,13 @@ void check_drain_space(const Fleet& fleet, Checks& checks) {
 
 }  // namespace
 
+std::string describe_rack_shortfall(const RackShortfall& shortfall) {
+  return fmt::format(
+      "{}{} in {}", format_size(shortfall.byte_count),
+      shortfall.disk_class ? fmt::format(" of {}", get_kind_name(*shortfall.disk_class)) : "",
+      shortfall.rack);
+}
+
 std::vector<BatchStatus> summarize_batches(const Fleet& fleet, const MapState& state) {
   const FailureDomains& domains = fleet.get_domains();
   // The used bytes and the extents of each batch.
@@ -257,7 +273,12 @@ void check_placement(const Fleet& fleet, const MapState& state, const ClusterSta
   check_racks(fleet, state, checks);
   check_batches(fleet, status, checks);
   check_disks(fleet, state, checks);
-  check_free_space(fleet, state, checks);
+  check_classes(fleet, state, checks);
+  if (!check_free_space(fleet, state, std::nullopt, checks)) {
+    for (const DiskKind kind : kDiskKinds) {
+      if (fleet.get_domains().can_hold_extents(kind)) check_free_space(fleet, state, kind, checks);
+    }
+  }
   check_capacity(status.capacity, checks);
   check_reservations(fleet, checks);
   check_drain_space(fleet, checks);

@@ -103,6 +103,7 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
     record.capacity_bytes = disk.capacity_bytes;
     record.key_id = disk.key_id;
     record.is_log_device = disk.is_log_device;
+    record.kind = disk.kind;
     record.presence = DiskPresence::online;
     add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
     ids.push_back(record.id);

@@ -84,14 +84,16 @@ Result<void> check_total_space(const Fleet& fleet, const VolumeRecord& volume,
                                uint64_t added_bytes) {
   uint64_t free_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (disk.record.has_capacity())
+    if (disk.record.has_capacity() && is_in_class(disk.record.kind, volume.settings.disk_class))
       free_bytes += get_free_bytes(fleet, disk.record.id, SpaceClass::client);
   }
   if (added_bytes <= free_bytes / kReplicaCount) return {};
   return make_error(ErrorCode::no_space,
-                    "no space to reserve {} for volume '{}': the disks have room for {}; free "
+                    "no space to reserve {} for volume '{}': the {}s have room for {}; free "
                     "space or add disks",
-                    format_size(added_bytes), volume.name, format_size(free_bytes / kReplicaCount));
+                    format_size(added_bytes), volume.name,
+                    describe_target_kind(fleet, volume.settings.disk_class),
+                    format_size(free_bytes / kReplicaCount));
 }
 
 Task<Result<void>> raise_reservation(ControllerState& controller, RpcServer::Peer peer, VolumeId id,

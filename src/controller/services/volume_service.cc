@@ -61,6 +61,7 @@ bool is_resumable(const ClusterRecord& cluster, const VolumeRecord& existing,
          request.stripe_width.value_or(width) == width &&
          (width == 1 || request.stripe_unit_blocks.value_or(existing.stripe_unit_blocks) ==
                             existing.stripe_unit_blocks) &&
+         (!request.disk_class || request.disk_class == existing.settings.disk_class) &&
          (request.is_reserved || existing.reserved_bytes == 0);
 }
 
@@ -91,6 +92,7 @@ VolumeService::VolumeService(ControllerState& controller, RpcServer& server,
   server.add_method(*this, &VolumeService::create_volume);
   server.add_method(*this, &VolumeService::grow_volume);
   server.add_method(*this, &VolumeService::reserve_volume);
+  server.add_method(*this, &VolumeService::configure_volume);
 }
 
 Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
@@ -122,9 +124,13 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
                       .creation_id = request.creation_id};
   EVAC_TRY(choose_extent_size(state, request.extent_blocks, volume));
   volume.transfer = request.transfer;
+  const FailureDomains& domains = controller_.fleet.get_domains();
+  if (request.disk_class) EVAC_TRY(check_disk_class(domains, *request.disk_class));
+  volume.settings.disk_class =
+      request.disk_class ? request.disk_class : choose_default_class(domains);
   EVAC_TRY(choose_stripes(state, request.stripe_width, request.stripe_unit_blocks, volume));
   EVAC_TRY(validate_size(state, volume, request.size_bytes));
-  EVAC_TRY(Placement(controller_.fleet, state).place_new_extent());
+  EVAC_TRY(Placement(controller_.fleet, state, volume.settings.disk_class).place_new_extent());
   if (request.is_reserved) {
     EVAC_TRY(check_total_space(controller_.fleet, volume, request.size_bytes));
   }
@@ -188,6 +194,11 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
   }
   if (request.size_bytes > volume.size_bytes) {
     EVAC_CO_TRY(check_no_missed_growth(controller_.get_map(), volume));
+    const FailureDomains& domains = controller_.fleet.get_domains();
+    if (const DiskClass disk_class = volume.settings.disk_class;
+        disk_class && !domains.get_group(get_other_kind(*disk_class)).disks.empty()) {
+      EVAC_CO_TRY(check_disk_class(domains, *disk_class));
+    }
   }
   if (volume.reserved_bytes > 0 && request.size_bytes > volume.reserved_bytes) {
     EVAC_CO_TRY(check_heartbeats(controller_.fleet));
@@ -231,6 +242,32 @@ Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequ
   co_return find_ready_volume(controller_.get_map(), request.volume);
 }
 
+Task<Result<VolumeRecord>> VolumeService::configure_volume(const ConfigureVolumeRequest& request,
+                                                           const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
+        EVAC_TRY(check_reference(volume, request.reference));
+        VolumeSettings& settings = volume.settings;
+        const std::string previous_encoding = encode_value(settings);
+        if (request.disk_class) {
+          EVAC_TRY(check_disk_class(controller_.fleet.get_domains(), *request.disk_class));
+          settings.disk_class = request.disk_class;
+        }
+        if (encode_value(settings) == previous_encoding) return {};
+        if (std::exchange(settings.revision, state.get_revision()) != request.settings_revision) {
+          return make_error(ErrorCode::invalid_argument,
+                            "another command has changed the settings of volume '{}'; see `evac "
+                            "volume show`, and repeat this one",
+                            volume.name);
+        }
+        add_volume_change(transaction, state, volume);
+        return {};
+      }));
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
+  co_return find_ready_volume(controller_.get_map(), request.volume);
+}
+
 /// Creates the missing entries, reserves their space, and only then publishes the size.
 Task<Result<VolumeRecord>> VolumeService::extend_volume(
     VolumeId id, const std::optional<VolumeReference>& reference, uint64_t size_bytes,
@@ -265,10 +302,11 @@ Task<Result<void>> VolumeService::create_entries(VolumeRecord volume, uint64_t s
                                                  bool is_reserved, const RpcServer::Peer& peer) {
   volume.size_bytes = size_bytes;
   const Revision revision = controller_.get_map().get_revision();
-  if (std::exchange(capacity_revision_, revision) != revision) {
-    capacity_ = std::make_shared<const WritableCapacity>(controller_.fleet);
-  }
-  VolumePlacement placement(controller_.fleet, capacity_, controller_.get_map(), volume,
+  if (std::exchange(capacity_revision_, revision) != revision) capacities_.clear();
+  const DiskClass disk_class = volume.settings.disk_class;
+  std::shared_ptr<const WritableCapacity>& capacity = capacities_[disk_class];
+  if (!capacity) capacity = std::make_shared<const WritableCapacity>(controller_.fleet, disk_class);
+  VolumePlacement placement(controller_.fleet, capacity, controller_.get_map(), volume,
                             is_reserved ? volume.size_bytes : 0);
   const auto make_entry = [&](ExtentId extent) -> Result<ExtentEntry> {
     const Result<ReplicaSet> disks = placement.place_extent(extent.index);

@@ -8,8 +8,8 @@
 
 namespace evac {
 
-/// Creates, grows and reserves volumes. Each takes several transactions; the volume record names
-/// the operation in progress, so any controller can complete it.
+/// Creates, grows, reserves and configures volumes. Each takes several transactions; the volume
+/// record names the operation in progress, so any controller can complete it.
 class VolumeService {
  public:
   VolumeService(ControllerState& controller, RpcServer& server, VolumeIdSource id_source);
@@ -24,6 +24,8 @@ class VolumeService {
                                          const RpcServer::Peer& peer);
   Task<Result<VolumeRecord>> reserve_volume(const ReserveVolumeRequest& request,
                                             const RpcServer::Peer& peer);
+  Task<Result<VolumeRecord>> configure_volume(const ConfigureVolumeRequest& request,
+                                              const RpcServer::Peer& peer);
 
   /// Adds the record of the requested volume, unless it exists, and returns its id.
   Result<VolumeId> add_creation(const CreateVolumeRequest& request, const MapState& state,
@@ -38,7 +40,7 @@ class VolumeService {
   ControllerState& controller_;
   VolumeIdSource id_source_;
   /// It takes a scan of all disks, so the creations at one revision share it.
-  std::shared_ptr<const WritableCapacity> capacity_;
+  std::map<DiskClass, std::shared_ptr<const WritableCapacity>> capacities_;
   Revision capacity_revision_ = Revision::none;
   /// Adds volume records. All of them take their ids from one counter.
   GroupCommitter creations_{controller_.cache, kVolumeCounterKey};

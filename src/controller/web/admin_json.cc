@@ -65,6 +65,7 @@ Json convert_to_json(const DiskSummary& disk) {
           {"server", record.server},
           {"rack", record.rack},
           {"firmware", record.firmware},
+          {"kind", get_kind_name(record.kind)},
           {"state", get_state_name(disk.state)},
           {"risk", disk.risk.risk},
           {"used_bytes", disk.used_bytes},
@@ -117,8 +118,9 @@ Json convert_flash_to_json(const DiskSummary& device) {
 
 Json convert_to_json(std::span<const RackShortfall> shortfalls) {
   Json racks = Json::array();
-  for (const auto& [rack, byte_count] : shortfalls) {
+  for (const auto& [rack, byte_count, disk_class] : shortfalls) {
     racks.push_back({{"rack", rack}, {"bytes", byte_count}});
+    if (disk_class) racks.back()["class"] = get_kind_name(*disk_class);
   }
   return racks;
 }
@@ -154,6 +156,19 @@ Json convert_to_json(const ClusterStatus& status) {
                        {"extents_with_all_copies", batch.extents_with_all_copies},
                        {"bytes_with_all_copies", batch.bytes_with_all_copies}});
   }
+  Json classes = Json::array();
+  for (const ClassStatus& entry : status.classes) {
+    Json capacity = convert_to_json(entry.capacity);
+    for (const char* key :
+         {"growth_bytes_per_day", "growth_window_seconds", "seconds_until_full"}) {
+      capacity.erase(key);
+    }
+    classes.push_back({{"class", get_kind_name(entry.kind)},
+                       {"disk_count", entry.disk_count},
+                       {"extents_blocked", entry.extents_blocked},
+                       {"extents_misplaced", entry.extents_misplaced},
+                       {"capacity", capacity}});
+  }
   Json checks = Json::array();
   for (const HealthCheck& check : status.checks) checks.push_back(convert_to_json(check));
   return {{"health", get_health_name(status.health)},
@@ -170,6 +185,7 @@ Json convert_to_json(const ClusterStatus& status) {
           {"blocked_bytes", status.blocked_bytes},
           {"rack_shortfalls", convert_to_json(status.rack_shortfalls)},
           {"batches", batches},
+          {"classes", classes},
           {"capacity", convert_to_json(status.capacity)},
           {"evacuation_paused", status.settings.is_evacuation_paused},
           {"read_p99_seconds", to_seconds(status.read_p99)},

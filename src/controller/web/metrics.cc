@@ -77,6 +77,20 @@ void write_status(MetricWriter& writer, const ClusterStatus& status) {
               capacity.storm_limit_bytes);
   write_value("rack_loss_limit_bytes", "The most data with which the largest rack can be repaired.",
               capacity.rack_loss_limit_bytes);
+  const auto write_classes = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.start_metric(name, help);
+    for (const ClassStatus& entry : status.classes) {
+      writer.add_sample(std::invoke(get_value, entry), {{"class", get_kind_name(entry.kind)}});
+    }
+  };
+  write_classes("class_stored_bytes", "Stored and reserved data on each kind of disk.",
+                [](auto& entry) { return entry.capacity.stored_bytes; });
+  write_classes("class_stored_limit_bytes", "The most data that each kind of disk can hold.",
+                [](auto& entry) { return entry.capacity.limit_bytes; });
+  write_classes("class_extents_blocked", "Extents of each class that cannot move.",
+                &ClassStatus::extents_blocked);
+  write_classes("class_extents_misplaced", "Extents of each class with a copy outside it.",
+                &ClassStatus::extents_misplaced);
   write_value("evacuation_paused", "1 if planned moves are paused.",
               status.settings.is_evacuation_paused);
   write_value("moves_active", "Extents that are moving.", status.moves_active);

@@ -20,6 +20,8 @@ struct DeviceProperties {
   bool is_compact = false;
   /// A host-managed SMR or ZNS drive, whose zones accept only sequential writes.
   bool is_host_managed = false;
+  /// A simulated disk without a model. Placement counts it as a hard disk.
+  bool has_no_model = false;
 };
 
 inline uint64_t get_total_size(const std::vector<Buffer>& buffers) {

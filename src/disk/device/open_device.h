@@ -4,14 +4,13 @@
 #include <optional>
 #include <string>
 
+#include "base/disk_kind.h"
 #include "disk/device/device.h"
 
 namespace evac {
 
 /// The service time that a simulated disk adds to the real I/O.
 enum class DiskModel : uint8_t { none, ssd, hdd, nearline };
-
-enum class DiskKind : uint8_t { hdd, ssd };
 
 /// Replaces what the kernel reports about a disk, which is often wrong for RAID and virtual
 /// devices.

@@ -75,7 +75,8 @@ SimulatedDevice::SimulatedDevice(std::unique_ptr<Device> inner, DiskModel model,
       faults_(std::move(faults)),
       write_faults_(std::move(write_faults)),
       properties_(inner_->get_properties()) {
-  if (model == DiskModel::none) return;
+  properties_.has_no_model = model == DiskModel::none;
+  if (properties_.has_no_model) return;
   timing_.emplace(model);
   properties_.is_rotational = timing_->is_rotational();
   properties_.queue_depth = timing_->get_queue_depth();

@@ -18,6 +18,7 @@ constexpr Duration kOpeningLogInterval = 1min;
 
 DiskRegistration describe_disk(const DiskSpecification& specification, BlockStore& store) {
   const HealthSample health = store.get_device().get_health_sample();
+  const DeviceProperties& device = store.get_device().get_properties();
   DiskRegistration registration{
       .path = specification.path,
       .uuid = store.get_uuid(),
@@ -25,7 +26,8 @@ DiskRegistration describe_disk(const DiskSpecification& specification, BlockStor
       .firmware = specification.firmware.empty() ? health.firmware : specification.firmware,
       .capacity_bytes = store.get_usage().capacity_bytes,
       .key_id = get_key_id(store.get_superblock()),
-      .is_log_device = store.get_superblock().is_log_device()};
+      .is_log_device = store.get_superblock().is_log_device(),
+      .kind = device.is_rotational || device.has_no_model ? DiskKind::hdd : DiskKind::ssd};
   describe_history(store, registration);
   return registration;
 }

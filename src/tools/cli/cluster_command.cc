@@ -74,7 +74,8 @@ Result<void> check_new_directory(const ClusterLayout& layout) {
                       directory.string());
   }
   const ClusterOptions& options = layout.get_options();
-  const uint64_t disk_count = uint64_t{options.server_count} * options.disks_per_server;
+  const uint64_t disk_count =
+      uint64_t{options.server_count} * options.count_data_disks_per_server();
   const uint64_t available_bytes = fs::space(directory, error).available;
   const uint64_t etcd_bytes = options.etcd_member_count * kEtcdMemberSpace;
   if (available_bytes < etcd_bytes ||

@@ -39,6 +39,7 @@ void register_process_commands(Command root);
 void register_statistics_command(Command volume_group);
 void register_volume_extents_command(Command volume_group);
 void register_reservation_commands(Command volume_group);
+void register_volume_settings_commands(Command volume_group);
 void register_upgrade_commands(Command root);
 void register_run_command(Command root);
 

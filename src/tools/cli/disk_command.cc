@@ -63,7 +63,7 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session,
   if (options.is_safe_to_pull_only) EVAC_TRY(check_map_complete(session));
   Json document = Json::array();
   std::vector<TableRow> rows = {{"ID", "SERVER", "RACK", "FIRMWARE", "STATE", "RISK", "EXTENTS",
-                                 "USED", "CAPACITY", "ENCRYPTION", "SERIAL", "SLOT"}};
+                                 "USED", "CAPACITY", "KIND", "ENCRYPTION", "SERIAL", "SLOT"}};
   if (options.is_safe_to_pull_only) rows.front().emplace_back("STEPS");
   for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
     if (!is_selected(disk, options)) continue;
@@ -73,8 +73,8 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session,
                     describe_property(record.firmware), describe_state(disk),
                     fmt::format("{:.3f}", disk.risk.risk), fmt::to_string(disk.extent_count),
                     format_size(disk.used_bytes), format_size(record.capacity_bytes),
-                    describe_encryption(record), describe_property(record.serial),
-                    record.slot.empty() ? "-" : record.slot});
+                    std::string(get_kind_name(record.kind)), describe_encryption(record),
+                    describe_property(record.serial), record.slot.empty() ? "-" : record.slot});
     if (options.is_safe_to_pull_only) rows.back().push_back(describe_pull_steps(disk));
   }
   if (options.is_id_only && !invocation.is_json) {
@@ -94,6 +94,7 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
       {"State", describe_state(disk)},
       {"Server", fmt::format("{} in {}, at {}", record.server, record.rack, record.address)},
       {"Path", record.path},
+      {"Kind", std::string(get_kind_name(record.kind))},
       {"Serial number", describe_property(record.serial)},
       {"Slot", describe_property(record.slot)},
       {"Safe to pull", disk.is_safe_to_pull() ? describe_pull_steps(disk) : "no"},

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "controller/services/placement_status.h"
+
 namespace evac {
 
 void print_result(const Invocation& invocation, const Json& document, std::string_view text) {
@@ -44,8 +46,7 @@ std::string describe_client_latency(const ClusterStatus& status) {
 std::string describe_shortfall(uint64_t byte_count, std::span<const RackShortfall> shortfalls) {
   std::string text = "capacity to add: " + format_size(byte_count);
   for (const char* separator = ", of which"; const RackShortfall& shortfall : shortfalls) {
-    text += fmt::format("{} {} in {}", std::exchange(separator, ","),
-                        format_size(shortfall.byte_count), shortfall.rack);
+    text += fmt::format("{} {}", std::exchange(separator, ","), describe_rack_shortfall(shortfall));
   }
   return text;
 }

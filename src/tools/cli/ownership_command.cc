@@ -52,6 +52,7 @@ Result<void> show_volume(Invocation& invocation, ClusterSession& session,
                                 format_size(response.snapshot_bytes))},
       {"Reserved", volume.reserved_bytes > 0 ? "yes" : "no"},
       {"Extent size", format_size(extent_size)},
+      {"Class", describe_class(volume)},
       {"Stripes", describe_stripes(volume)},
       {"Shared", volume.is_shared ? "yes" : "no"},
       {"Owner", volume.has_owner() ? volume.owner : "none"}};

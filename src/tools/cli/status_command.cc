@@ -82,6 +82,17 @@ std::string format_batches(const std::vector<BatchStatus>& batches) {
   return format_table(rows);
 }
 
+std::string format_classes(const std::vector<ClassStatus>& classes) {
+  std::vector<TableRow> rows = {{"CLASS", "DISKS", "DATA", "AT MOST", "BLOCKED", "MISPLACED"}};
+  for (const ClassStatus& entry : classes) {
+    rows.push_back({std::string(get_kind_name(entry.kind)), fmt::to_string(entry.disk_count),
+                    format_size(entry.capacity.stored_bytes),
+                    format_size(entry.capacity.limit_bytes), fmt::to_string(entry.extents_blocked),
+                    fmt::to_string(entry.extents_misplaced)});
+  }
+  return format_table(rows);
+}
+
 std::string format_check(const HealthCheck& check) {
   // The table replaces the control characters in names.
   return '\n' +
@@ -113,6 +124,7 @@ std::string format_status(const ClusterStatus& status, const std::vector<DiskSum
   rows.push_back({"Client p99", describe_client_latency(status) + describe_requests(status)});
   rows.push_back({"Leader", status.leader.empty() ? "none" : status.leader});
   std::string text = format_table(rows);
+  if (status.classes.size() > 1) text += "\n\n" + format_classes(status.classes);
   if (!status.batches.empty()) text += "\n\n" + format_batches(status.batches) + '\n';
   for (const HealthCheck& check : status.checks) text += format_check(check);
   return text;

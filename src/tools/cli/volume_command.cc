@@ -20,6 +20,7 @@ struct VolumeOptions {
   uint64_t size_bytes = 0;
   bool is_shared = false;
   bool is_reserved = false;
+  DiskClass disk_class;
   std::optional<uint32_t> stripe_width;
   std::optional<uint32_t> stripe_unit_blocks;
   std::optional<uint32_t> extent_blocks;
@@ -52,7 +53,8 @@ Result<void> create_volume(Invocation& invocation, ClusterSession& session,
                                     .stripe_width = options.stripe_width,
                                     .stripe_unit_blocks = options.stripe_unit_blocks,
                                     .is_reserved = options.is_reserved,
-                                    .extent_blocks = options.extent_blocks};
+                                    .extent_blocks = options.extent_blocks,
+                                    .disk_class = options.disk_class};
   const VolumeRecord volume = EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
   print_result(invocation, convert_to_json(volume),
                fmt::format("Created volume {} of {}", volume.name, format_size(volume.size_bytes)));
@@ -63,11 +65,12 @@ Result<void> list_volumes(Invocation& invocation, ClusterSession& session) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   Json document = Json::array();
   const VolumeUsageTable usage = fetch_usage(session);
-  std::vector<TableRow> rows = {{"NAME", "SIZE", "USED", "RESERVED", "SHARED"}};
+  std::vector<TableRow> rows = {{"NAME", "SIZE", "USED", "RESERVED", "SHARED", "CLASS"}};
   for (const VolumeRecord& volume : listing.volumes) {
     document.push_back(convert_to_json(volume, usage));
     rows.push_back({volume.name, format_size(volume.size_bytes), format_used_size(volume, usage),
-                    volume.reserved_bytes > 0 ? "yes" : "no", volume.is_shared ? "yes" : "no"});
+                    volume.reserved_bytes > 0 ? "yes" : "no", volume.is_shared ? "yes" : "no",
+                    describe_class(volume)});
   }
   print_result(invocation, document, format_table(rows));
   return {};
@@ -208,6 +211,10 @@ void register_volume_commands(Command root) {
                 options->is_shared)
       .add_flag("--reserve", "Hold space for the whole volume, which no other volume can take",
                 options->is_reserved)
+      .add_option(
+          {"--class", "hdd|ssd",
+           "Kind of disk that holds the volume (default: hdd, if three servers have hard disks)"},
+          options->disk_class, parse_disk_kind)
       .add_option({"--stripe-width", "COUNT",
                    "Extents over which consecutive data is spread; 1 disables striping (default: "
                    "16, or fewer in a small volume or cluster)"},
@@ -237,6 +244,7 @@ void register_volume_commands(Command root) {
                    "this export name"},
                   options->source_export, parse_source_export);
   register_reservation_commands(group);
+  register_volume_settings_commands(group);
   register_statistics_command(group);
   register_volume_extents_command(group);
   register_ownership_commands(group);

@@ -54,6 +54,7 @@ Json convert_to_json(const VolumeRecord& volume) {
       {"size_bytes", volume.size_bytes},
       {"reserved_bytes", volume.reserved_bytes},
       {"shared", volume.is_shared},
+      {"class", volume.settings.disk_class ? Json(describe_class(volume)) : Json()},
       {"stripe_width", is_striped ? volume.stripe_width : 1},
       {"stripe_unit_bytes", is_striped ? Json(volume.stripe_unit_blocks * kBlockSize) : Json()}};
 }
@@ -77,6 +78,15 @@ std::string format_used_size(const VolumeRecord& volume, const VolumeUsageTable&
   return (used.unreachable_extent_count > 0 ? "at least " : "") + format_size(used.used_bytes) +
          (used.snapshot_bytes > 0 ? " + " + format_size(used.snapshot_bytes) + " in snapshots"
                                   : "");
+}
+
+Result<DiskKind> parse_disk_kind(std::string_view text) {
+  return make_enumeration_parser<DiskKind>({"hdd", "ssd"})(text);
+}
+
+std::string describe_class(const VolumeRecord& volume) {
+  return std::string(volume.settings.disk_class ? get_kind_name(*volume.settings.disk_class)
+                                                : "any");
 }
 
 std::string describe_stripes(const VolumeRecord& volume) {

@@ -243,6 +243,12 @@ std::string ClusterLayout::format_storage_keys(const LocalProcess& process) cons
                         quote_toml(format_exact_size(options_.disk_size)),
                         1 + disk_index++ % kFirmwareBatchCount);
   }
+  for (uint32_t slot = 0; slot < options_.ssd_disks_per_server; ++slot) {
+    text += fmt::format(
+        "\n[[disks]]\npath = \"ssd-{}.img\"\nsize = {}\nkind = \"ssd\"\nfirmware = \"SSD{:02}\"\n",
+        slot, quote_toml(format_exact_size(options_.disk_size)),
+        1 + (process.index * options_.ssd_disks_per_server + slot) % kFirmwareBatchCount);
+  }
   if (options_.flash_size > 0) {
     text += fmt::format("\n[[flash]]\npath = \"flash.img\"\nsize = {}\n",
                         quote_toml(format_exact_size(options_.flash_size)));

@@ -56,6 +56,9 @@ std::span<const ClusterOptionField> get_cluster_option_fields() {
                          kMaximumServerCount),
       make_integer_field("disks_per_server", "N", "Disks of each server",
                          &Options::disks_per_server, 1, kMaximumDisksPerServer),
+      make_integer_field("ssd_disks_per_server", "N",
+                         "Further disks of each server, with the model ssd",
+                         &Options::ssd_disks_per_server, 0, kMaximumDisksPerServer),
       make_integer_field("racks", "N", "Racks (default: one per server)", &Options::rack_count, 1,
                          kMaximumServerCount),
       make_field("disk_size", "SIZE", "Size of each disk file", &Options::disk_size,
@@ -92,7 +95,7 @@ std::span<const ClusterOptionField> get_cluster_option_fields() {
 Result<void> resolve_cluster_options(ClusterOptions& options) {
   if (options.rack_count == 0) options.rack_count = options.server_count;
   if (options.thread_count == 0) {
-    options.thread_count = get_default_shard_count(options.disks_per_server);
+    options.thread_count = get_default_shard_count(options.count_data_disks_per_server());
   }
   if (options.server_count < kReplicaCount) {
     return make_error(ErrorCode::invalid_argument,

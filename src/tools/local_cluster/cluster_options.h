@@ -12,8 +12,12 @@ inline constexpr uint32_t kMaximumGatewayCount = 32;
 
 /// The shape of a local cluster, fixed when it is created.
 struct ClusterOptions {
+  uint32_t count_data_disks_per_server() const { return disks_per_server + ssd_disks_per_server; }
+
   uint32_t server_count = 6;
   uint32_t disks_per_server = 2;
+  /// Further data disks, with the model `ssd`.
+  uint32_t ssd_disks_per_server = 0;
   /// 0 selects one rack per server.
   uint32_t rack_count = 0;
   uint64_t disk_size = 512 * kMiB;

@@ -184,7 +184,8 @@ Result<void> check_new_disks(ClusterSession& session, const ClusterLayout& layou
   const std::vector<DiskSummary> disks =
       EVAC_TRY(session.call_controller(ListDisksRequest{.includes_log_devices = true})).disks;
   const ClusterOptions& options = layout.get_options();
-  const uint32_t expected_count = options.disks_per_server + (options.flash_size > 0 ? 1 : 0);
+  const uint32_t expected_count =
+      options.count_data_disks_per_server() + (options.flash_size > 0 ? 1 : 0);
   for (const LocalProcess& process : layout.get_processes()) {
     const auto disk_count = std::ranges::count_if(
         disks, [&](const DiskSummary& disk) { return disk.record.server == process.name; });

@@ -50,6 +50,18 @@ TEST(VolumeLineageTest, MissedOwnerIsTakenUnlessTheVolumeHasHadALaterWriter) {
   }
 }
 
+TEST(VolumeLineageTest, MissedSettingsAreTakenUnlessTheyHaveChangedSince) {
+  for (const Revision revision : {Revision::none, kRevisionBase}) {
+    VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
+    VolumeRecord copy = volume;
+    copy.settings = {.revision = Revision{19}, .disk_class = DiskKind::ssd};
+    volume.settings = {.revision = revision, .disk_class = DiskKind::hdd};
+    merge_missed_change(volume, copy, kMissedRevision);
+    EXPECT_EQ(volume.settings.disk_class,
+              revision == kRevisionBase ? DiskKind::hdd : DiskKind::ssd);
+  }
+}
+
 TEST(VolumeLineageTest, MissedRenameIsMergedWithALaterFence) {
   VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
   volume.fences.owners = {"host"};

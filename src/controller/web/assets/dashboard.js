@@ -182,7 +182,8 @@ function renderStatus({status, controller, time}) {
   findElement('#source').textContent =
     `Leader ${status.leader || 'none'} · from ${controller} at ${formatClock(new Date(time * 1000))}`;
   const isBlocked = status.extents_blocked > 0;
-  const additions = status.rack_shortfalls.map(({rack, bytes}) => `${formatSize(bytes)} in ${rack}`);
+  const additions = status.rack_shortfalls.map(
+    (item) => `${formatSize(item.bytes)}${item.class ? ` of ${item.class}` : ''} in ${item.rack}`);
   const capacity = status.blocked_bytes
     ? ` Capacity to add: ${additions.join(', ') || formatSize(status.blocked_bytes)}.` : '';
   renderBanner('#blocked', isBlocked ? `Moves are blocked: ${status.blocked_reason}.${capacity}` : '');
