@@ -30,6 +30,12 @@ Task<Result<ReadView>> make_snapshot_view(Layer limit) {
   co_return ReadView::make_for_snapshot(limit);
 }
 
+Task<Result<std::vector<Buffer>>> delay_read(VolumeLimiter& limiter, size_t length,
+                                             Task<Result<std::vector<Buffer>>> read) {
+  co_await limiter.admit_request(length);
+  co_return co_await read;
+}
+
 }  // namespace
 
 VolumeHandle::~VolumeHandle() {
@@ -92,6 +98,14 @@ Task<Result<ReadView>> VolumeHandle::prepare_read(ExtentRange range) {
   return make_snapshot_view(limit_);
 }
 
+Task<Result<std::vector<Buffer>>> VolumeHandle::start_read(uint64_t offset, size_t length,
+                                                           std::span<std::byte> destination) {
+  auto read = measure_request(RequestKind::read, length, run_read(offset, length, destination));
+  VolumeLimiter& limiter = session_->get_limiter();
+  if (!limiter.has_limit() || !validate_range(offset, length)) return read;
+  return delay_read(limiter, length, std::move(read));
+}
+
 Task<Result<std::vector<Buffer>>> VolumeHandle::run_read(uint64_t offset, size_t length,
                                                          std::span<std::byte> destination) {
   Request request;
@@ -134,20 +148,30 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(Request& request, uint
 }
 
 template <typename Function>
-Task<Result<void>> VolumeHandle::run_write(uint64_t offset, uint64_t length,
+Task<Result<void>> VolumeHandle::run_write(ByteRange bytes, bool has_data,
                                            Function execute_writes) {
-  EVAC_CO_TRY(validate_write(offset, length));
+  if (const Result<void> validity = validate_write(bytes.offset, bytes.length); !validity) {
+    if (has_data)
+      session_->get_latency_reporter().record_request(record_.id, RequestKind::write, {},
+                                                      std::nullopt);
+    co_return validity;
+  }
   ++active_write_count_;
   const ScopeExit end_write([&] {
     --active_write_count_;
     write_ended_.notify_all();
   });
+  if (bytes.length > 0 && session_->get_limiter().has_limit()) {
+    co_await session_->get_limiter().admit_request(has_data ? bytes.length : 0);
+  }
   Request request;
   const auto prepare_and_write = [&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await session_->prepare_write(connection_));
     co_return co_await execute_writes(request);
   };
-  co_return co_await session_->get_deadlines().run_request(request, prepare_and_write());
+  Task<Result<void>> write = session_->get_deadlines().run_request(request, prepare_and_write());
+  if (!has_data) co_return co_await write;
+  co_return co_await measure_request(RequestKind::write, bytes.length, std::move(write));
 }
 
 Task<Result<void>> VolumeHandle::write_runs(Request& request, RunList runs, Buffer data) {
@@ -167,26 +191,23 @@ Task<Result<void>> VolumeHandle::write_runs(Request& request, RunList runs, Buff
 
 Task<Result<void>> VolumeHandle::write(uint64_t offset, Buffer data) {
   const ByteRange bytes{offset, data.size()};
-  return measure_request(
-      RequestKind::write, bytes.length,
-      run_write(offset, bytes.length, [this, bytes, data = std::move(data)](Request& request) {
-        RunList runs;
-        append_runs(bytes, true, runs);
-        return write_runs(request, std::move(runs), data);
-      }));
+  return run_write(bytes, true, [this, bytes, data = std::move(data)](Request& request) {
+    RunList runs;
+    append_runs(bytes, true, runs);
+    return write_runs(request, std::move(runs), data);
+  });
 }
 
 Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) {
-  return run_write(
-      offset, length,
-      [this, bytes = ByteRange{offset, length}](Request& request) -> Task<Result<void>> {
-        const std::vector<ExtentRange> ranges =
-            blocks_.get_layout().split_by_extent(get_first_block(bytes), count_blocks(bytes));
-        co_return co_await run_write_parts(ranges.size(), kExtentsInParallel, [&](size_t index) {
-          if (index >= kExtentsInParallel) request.restart_timeout();
-          return zero_extent_range(request, ranges[index], bytes);
-        });
-      });
+  const ByteRange bytes{offset, length};
+  return run_write(bytes, false, [this, bytes](Request& request) -> Task<Result<void>> {
+    const std::vector<ExtentRange> ranges =
+        blocks_.get_layout().split_by_extent(get_first_block(bytes), count_blocks(bytes));
+    co_return co_await run_write_parts(ranges.size(), kExtentsInParallel, [&](size_t index) {
+      if (index >= kExtentsInParallel) request.restart_timeout();
+      return zero_extent_range(request, ranges[index], bytes);
+    });
+  });
 }
 
 Task<Result<void>> VolumeHandle::zero_extent_range(Request& request, ExtentRange range,

@@ -41,12 +41,11 @@ class VolumeHandle final : public Volume {
   Task<void> wait_for_disconnection() override { return session_->wait_for_disconnection(); }
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
-    return measure_request(RequestKind::read, length, run_read(offset, length, {}));
+    return start_read(offset, length, {});
   }
   Task<Result<std::vector<Buffer>>> read_in_place(uint64_t offset,
                                                   std::span<std::byte> destination) override {
-    return measure_request(RequestKind::read, destination.size(),
-                           run_read(offset, destination.size(), destination));
+    return start_read(offset, destination.size(), destination);
   }
   Task<Result<void>> write(uint64_t offset, Buffer data) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) override;
@@ -78,6 +77,9 @@ class VolumeHandle final : public Volume {
   /// values. `query_extent(range)` returns the values of the blocks of an ExtentRange.
   template <typename Run, typename Value, typename Query>
   Task<Result<std::vector<Run>>> describe_blocks(ByteRange bytes, Query query_extent);
+  /// The wait for the volume's limits counts neither toward a request's timeout nor as its latency.
+  Task<Result<std::vector<Buffer>>> start_read(uint64_t offset, size_t length,
+                                               std::span<std::byte> destination);
   void append_runs(ByteRange bytes, bool is_write, RunList& runs) const;
   /// `data` is the bytes of `runs`, which are then contiguous, or empty for zeros.
   Task<Result<void>> write_runs(Request& request, RunList runs, Buffer data);
@@ -89,9 +91,10 @@ class VolumeHandle final : public Volume {
   /// Records that a part of `request` has succeeded.
   void record_progress(Request& request, bool is_write) const;
   Result<void> validate_range(uint64_t offset, uint64_t length) const;
-  /// Runs `execute_writes(request)` once the session may write.
+  /// Runs `execute_writes(request)` once the limits permit and the session may write. Only a write
+  /// with `has_data` has its latency reported.
   template <typename Function>
-  Task<Result<void>> run_write(uint64_t offset, uint64_t length, Function execute_writes);
+  Task<Result<void>> run_write(ByteRange bytes, bool has_data, Function execute_writes);
   /// Zeroes the part of `bytes` that lies in the blocks of `range`.
   Task<Result<void>> zero_extent_range(Request& request, ExtentRange range, ByteRange bytes);
 

@@ -41,6 +41,7 @@ class VolumeSession : public CachedVolume::Observer {
   LatencyReporter& get_latency_reporter() const { return context_.latency; }
   RequestDeadlines& get_deadlines() { return deadlines_; }
   BlockRegister& get_blocks() const { return volume_->get_blocks(); }
+  VolumeLimiter& get_limiter() const { return volume_->get_limiter(); }
   const VolumeRecord& get_record() const { return volume_->get_record(); }
 
   bool has_connections() const { return !connections_.empty(); }

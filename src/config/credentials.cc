@@ -156,13 +156,13 @@ Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_di
 
 bool is_user_role(std::string_view role) {
   return role == kClientRole || role == kReaderRole || role == kOperatorRole ||
-         role == kMonitorRole || role == kScorerRole;
+         role == kMonitorRole || role == kScorerRole || role == kProvisionerRole;
 }
 
 Result<void> validate_certificate_request(const CertificateRequest& request) {
-  constexpr std::array kRoles = {kStorageRole, kControllerRole, kEtcdRole,
-                                 kGatewayRole, kOperatorRole,   kMonitorRole,
-                                 kScorerRole,  kClientRole,     kReaderRole};
+  constexpr std::array kRoles = {kStorageRole,  kControllerRole, kEtcdRole,   kGatewayRole,
+                                 kOperatorRole, kMonitorRole,    kScorerRole, kClientRole,
+                                 kReaderRole,   kProvisionerRole};
   const PeerIdentity& identity = request.identity;
   if (std::ranges::count(kRoles, identity.role) == 0) {
     return make_error(ErrorCode::invalid_argument, "role '{}' is not one of {}", identity.role,
@@ -174,8 +174,15 @@ Result<void> validate_certificate_request(const CertificateRequest& request) {
     EVAC_TRY(
         check_role_option(request, "--host", !request.hosts.empty(), {kEtcdRole, kGatewayRole}));
   }
-  EVAC_TRY(check_role_option(request, "--volume", !identity.volumes.empty(),
-                             {kClientRole, kReaderRole}));
+  const bool has_prefix = !identity.volume_prefix.empty();
+  if (has_prefix)
+    EVAC_TRY(validate_name("volume prefix", identity.volume_prefix, kMaximumVolumeNameLength));
+  if (!has_prefix || (identity.role != kClientRole && identity.role != kReaderRole)) {
+    EVAC_TRY(check_role_option(request, "--volume", !identity.volumes.empty(),
+                               {kClientRole, kReaderRole}));
+    EVAC_TRY(check_role_option(request, "--prefix", has_prefix, {kProvisionerRole}));
+  }
+  EVAC_TRY(check_role_option(request, "--quota", identity.quota_bytes > 0, {kProvisionerRole}));
   if (identity.volumes.size() > kMaximumVolumeCount) {
     return make_error(ErrorCode::invalid_argument, "volume count={} exceeds {}",
                       identity.volumes.size(), kMaximumVolumeCount);

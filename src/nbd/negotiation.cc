@@ -181,7 +181,8 @@ Task<Result<void>> Negotiation::serve_plaintext_option(std::string_view data) {
 }
 
 Result<void> Negotiation::authorize_export(std::string_view name) const {
-  if (identity_ && !is_restricted(identity_) && identity_->role != kOperatorRole) {
+  if (identity_ && identity_->role != kClientRole && !is_read_only(identity_) &&
+      identity_->role != kOperatorRole) {
     return make_error(ErrorCode::permission_denied, "permission denied: role={} cannot use NBD",
                       identity_->role);
   }

@@ -21,6 +21,10 @@ struct PeerIdentity {
   std::string name;
   /// The names of the volumes to which a client is restricted.
   std::vector<std::string> volumes;
+  /// Unless it is empty, the holder also reaches every volume whose name starts with it.
+  std::string volume_prefix;
+  /// Of a provisioner: the most that the sizes of those volumes may add up to.
+  uint64_t quota_bytes = 0;
 
   bool operator==(const PeerIdentity&) const = default;
 };

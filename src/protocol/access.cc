@@ -16,6 +16,11 @@ bool is_permitted(std::string_view role, Method method) {
   const bool is_storage = role == kStorageRole;
   const bool is_controller = role == kControllerRole;
   switch (method) {
+    case Method::create_volume:
+    case Method::grow_volume:
+    case Method::delete_volume:
+    case Method::create_snapshot:
+      return is_operator || role == kProvisionerRole;
     case Method::write_block:
     case Method::write_range:
     case Method::lease_space:
@@ -41,10 +46,12 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::report_sessions:
     case Method::lookup_extents:
     case Method::report_latency:
+    case Method::hold_snapshots:
+    case Method::share_limits:
+      return is_volume_user;
     case Method::list_volumes:
     case Method::list_snapshots:
-    case Method::hold_snapshots:
-      return is_volume_user;
+      return is_volume_user || role == kProvisionerRole;
     case Method::lookup_disks:
     case Method::repair_block:
       return is_volume_user || is_storage;
@@ -85,9 +92,11 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::check_reservation:
       return is_controller || is_operator;
     case Method::list_revoked_serials:
-      return is_volume_user || is_storage || role == kScorerRole || role == kMonitorRole;
+      return is_volume_user || is_storage || role == kScorerRole || role == kMonitorRole ||
+             role == kProvisionerRole;
     case Method::list_volume_usage:
-      return is_volume_user || role == kScorerRole || role == kMonitorRole;
+      return is_volume_user || role == kScorerRole || role == kMonitorRole ||
+             role == kProvisionerRole;
     case Method::set_disk_risk:
       return is_operator || role == kScorerRole;
     case Method::get_status:
@@ -106,9 +115,9 @@ bool is_permitted(std::string_view role, Method method) {
 
 Result<void> check_method_access(const RpcPeer& peer, uint16_t method) {
   if (!peer.identity || is_permitted(peer.identity->role, Method{method})) return {};
-  std::vector<std::string_view> roles = {kClientRole,  kReaderRole,    kMonitorRole,
-                                         kScorerRole,  kOperatorRole,  kGatewayRole,
-                                         kStorageRole, kControllerRole};
+  std::vector<std::string_view> roles = {kClientRole,  kReaderRole,     kMonitorRole,
+                                         kScorerRole,  kOperatorRole,   kGatewayRole,
+                                         kStorageRole, kControllerRole, kProvisionerRole};
   std::erase_if(roles, [&](std::string_view role) { return !is_permitted(role, Method{method}); });
   return make_error(ErrorCode::permission_denied,
                     "permission denied: the certificate of name={} has role={}, but this request "
@@ -127,16 +136,24 @@ Result<void> check_controller_access(const RpcPeer& peer, uint16_t method,
 Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,
                                  std::string_view volume_name) {
   if (!is_restricted(identity) || std::ranges::count(identity->volumes, volume_name) > 0) return {};
+  if (const std::string& prefix = identity->volume_prefix; !prefix.empty()) {
+    if (volume_name.starts_with(prefix)) return {};
+    return make_error(ErrorCode::permission_denied,
+                      "permission denied: the certificate of name={} does not list this volume, "
+                      "and has prefix='{}'",
+                      identity->name, prefix);
+  }
   return make_error(ErrorCode::permission_denied,
                     "permission denied: the certificate of name={} does not list this volume",
                     identity->name);
 }
 
 Result<void> CommitRateLimiter::admit_request(const RpcPeer& peer, uint16_t method) {
-  constexpr std::array kLimitedMethods = {Method::open_volume,    Method::claim_volume,
-                                          Method::release_volume, Method::activate_session,
-                                          Method::raise_barrier,  Method::replace_replica,
-                                          Method::report_layer,   Method::hold_snapshots};
+  constexpr std::array kLimitedMethods = {
+      Method::open_volume,      Method::claim_volume,   Method::release_volume,
+      Method::activate_session, Method::raise_barrier,  Method::replace_replica,
+      Method::report_layer,     Method::hold_snapshots, Method::create_volume,
+      Method::grow_volume,      Method::delete_volume,  Method::create_snapshot};
   if (!is_restricted(peer.identity) || std::ranges::count(kLimitedMethods, Method{method}) == 0) {
     return {};
   }

@@ -18,6 +18,7 @@ inline constexpr const char* kMonitorRole = "monitor";
 inline constexpr const char* kScorerRole = "scorer";
 inline constexpr const char* kClientRole = "client";
 inline constexpr const char* kReaderRole = "reader";
+inline constexpr const char* kProvisionerRole = "provisioner";
 
 /// A method that the policy does not list is reserved for operators.
 Result<void> check_method_access(const RpcPeer& peer, uint16_t method);
@@ -31,9 +32,14 @@ inline bool is_read_only(const std::optional<PeerIdentity>& identity) {
   return identity && identity->role == kReaderRole;
 }
 
+inline bool is_provisioner(const std::optional<PeerIdentity>& identity) {
+  return identity && identity->role == kProvisionerRole;
+}
+
 /// True if `identity` reaches only the volumes that it names.
 inline bool is_restricted(const std::optional<PeerIdentity>& identity) {
-  return (identity && identity->role == kClientRole) || is_read_only(identity);
+  return (identity && identity->role == kClientRole) || is_read_only(identity) ||
+         is_provisioner(identity);
 }
 
 /// The error does not contain `volume_name`, which the peer may not know.

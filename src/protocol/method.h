@@ -65,6 +65,7 @@ enum class Method : uint16_t {
   replace_replica = 204,
   report_latency = 205,
   list_volumes = 206,
+  share_limits = 210,
   release_volume = 220,
   activate_session = 221,
   report_sessions = 222,

@@ -17,7 +17,7 @@ VOLUME_METHODS = {
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
     "resolve_block", "resolve_extent", "activate_session", "list_revoked_serials",
     "reserve_version", "write_shared_range", "lease_space", "watch_layers", "report_layer",
-    "list_snapshots", "hold_snapshots",
+    "list_snapshots", "hold_snapshots", "share_limits",
 }
 WRITER_METHODS = {
     "write_block", "claim_volume", "replace_replica", "offer_entry", "release_volume",
@@ -39,7 +39,12 @@ MONITOR_METHODS = {
     "list_volume_statistics", "list_volume_usage", "list_revoked_serials",
 }
 SCORER_METHODS = MONITOR_METHODS | {"set_disk_risk"}
+PROVISIONER_METHODS = {
+    "create_volume", "grow_volume", "delete_volume", "list_volumes", "list_volume_usage",
+    "list_revoked_serials", "create_snapshot", "list_snapshots",
+}
 PERMITTED_METHODS = {
+    "acme": PROVISIONER_METHODS,
     "model": SCORER_METHODS,
     "prometheus": MONITOR_METHODS,
     "alice": VOLUME_METHODS,

@@ -41,6 +41,7 @@ def tls_cluster(tmp_path_factory):
         cluster.run("certificates", "issue", "reader", "backup", "--volume", "own")
         cluster.run("certificates", "issue", "monitor", "prometheus")
         cluster.run("certificates", "issue", "scorer", "model")
+        cluster.run("certificates", "issue", "provisioner", "acme", "--prefix=a-", "--quota=1GiB")
         yield cluster
         assert cluster.connect("other").pread(BLOCK_SIZE, 0) == SECRET
 

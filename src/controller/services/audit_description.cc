@@ -117,8 +117,15 @@ class Describer {
     return {"finish transfer", get_name(request.volume)};
   }
   Description operator()(const ConfigureVolumeRequest& request) const {
-    return {"volume set-class", get_name(request.volume),
-            fmt::format("class={}", get_kind_name(request.disk_class.value_or(DiskKind::hdd)))};
+    if (request.disk_class) {
+      return {"volume set-class", get_name(request.volume),
+              fmt::format("class={}", get_kind_name(*request.disk_class))};
+    }
+    std::vector<std::string> limits;
+    if (request.iops) limits.push_back(fmt::format("iops={}", *request.iops));
+    if (request.bytes_per_second)
+      limits.push_back("bandwidth=" + format_exact_size(*request.bytes_per_second));
+    return {"volume limit", get_name(request.volume), fmt::to_string(fmt::join(limits, " "))};
   }
   Description operator()(const StartMaintenanceRequest& request) const {
     return {request.is_check_only ? "maintenance check" : "maintenance start", "",

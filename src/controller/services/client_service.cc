@@ -38,6 +38,7 @@ ClientService::ClientService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &ClientService::replace_replica);
   server.add_method(*this, &ClientService::report_latency);
   server.add_method(*this, &ClientService::list_volumes);
+  server.add_method(*this, &ClientService::share_limits);
   controller.cache.add_listener([&controller](const MapState::Changes& changes) {
     for (const VolumeId id : changes.volumes) {
       if (controller.get_map().find_volume(id) == nullptr) controller.latency.forget_volume(id);
@@ -78,6 +79,15 @@ Task<Result<ReportLatencyRequest::Response>> ClientService::report_latency(
   }
   co_return ReportLatencyRequest::Response{
       controller_.latency.record_report(accepted, peer->connection_number)};
+}
+
+Task<Result<LimitFractions>> ClientService::share_limits(const ShareLimitsRequest& request,
+                                                         const RpcServer::Peer& peer) {
+  const VolumeRecord* volume = controller_.get_map().find_volume(request.volume);
+  if (volume == nullptr)
+    co_return make_error(ErrorCode::not_found, "volume={} is unknown", request.volume);
+  EVAC_CO_TRY(check_volume_access(peer->identity, volume->name));
+  co_return limit_shares_.record_demand(peer->connection_number, request);
 }
 
 Task<Result<ListVolumesRequest::Response>> ClientService::list_volumes(

@@ -3,6 +3,7 @@
 #include "controller/controller_state.h"
 #include "controller/moves/replica_replacer.h"
 #include "controller/services/lookup_service.h"
+#include "protocol/limit_shares.h"
 
 namespace evac {
 
@@ -18,10 +19,13 @@ class ClientService {
                                                               const RpcServer::Peer& peer);
   Task<Result<ListVolumesRequest::Response>> list_volumes(const ListVolumesRequest& request,
                                                           const RpcServer::Peer& peer);
+  Task<Result<LimitFractions>> share_limits(const ShareLimitsRequest& request,
+                                            const RpcServer::Peer& peer);
 
   ControllerState& controller_;
   LookupService lookups_;
   ReplicaReplacer replacer_;
+  LimitShares limit_shares_;
 };
 
 }  // namespace evac

@@ -207,7 +207,8 @@ Result<void> RevocationService::check_key_receiver(const ExchangeKeysRequest& re
 Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocations(
     const WatchRevocationsRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(check_tls());
-  const auto& [role, certificate_name, volumes] = *peer->identity;
+  const std::string& role = peer->identity->role;
+  const std::string& certificate_name = peer->identity->name;
   std::vector<std::string> serials = request.serials;
   std::erase_if(serials, [&](const std::string& serial) {
     return !is_valid_serial(serial) || options_.certificates->is_revoked(serial);

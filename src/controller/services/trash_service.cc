@@ -14,6 +14,7 @@
 #include "map/purge_record.h"
 #include "map/snapshot_creation.h"
 #include "map/snapshots.h"
+#include "protocol/access.h"
 
 namespace evac {
 namespace {
@@ -109,11 +110,16 @@ TrashService::TrashService(ControllerState& controller, RpcServer& server)
 
 Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
+  if (is_provisioner(peer->identity) && (request.is_purge || request.is_forced)) {
+    co_return make_error(ErrorCode::permission_denied,
+                         "permission denied: --purge and --force need role=operator");
+  }
   std::vector<SharedPage> pages;
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
         const VolumeRecord* stored = state.find_volume(request.volume);
+        if (stored != nullptr) EVAC_TRY(check_volume_access(peer->identity, stored->name));
         if (stored != nullptr) EVAC_TRY(check_creation(*stored, request.reference));
         if (stored == nullptr || stored->state == VolumeState::deleting) {
           return request.is_purge ? Result<void>() : make_purged_error(request.volume);

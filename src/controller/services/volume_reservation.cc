@@ -4,6 +4,7 @@
 #include "controller/fleet/shard_survey.h"
 #include "controller/map/volume_update.h"
 #include "controller/moves/placement.h"
+#include "controller/services/tenant_quota.h"
 #include "protocol/space_messages.h"
 
 namespace evac {
@@ -69,6 +70,7 @@ Task<Result<void>> commit_reservation(ControllerState& controller, const RpcServ
             volume.reserved_bytes != checked.reserved_bytes || volume.size_bytes > reserved_bytes) {
           return make_error(ErrorCode::retry, "reservations or sizes have changed meanwhile");
         }
+        EVAC_TRY(enforce_quota(transaction, latest, *peer, volume, reserved_bytes));
         volume.reserved_bytes = reserved_bytes;
         add_volume_change(transaction, latest, volume);
         add_guarded_change(transaction, latest,

@@ -8,6 +8,7 @@
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/record_wait.h"
 #include "controller/services/released_names.h"
+#include "controller/services/tenant_quota.h"
 #include "controller/services/volume_reservation.h"
 #include "map/entry_lineage.h"
 #include "map/names.h"
@@ -96,7 +97,7 @@ VolumeService::VolumeService(ControllerState& controller, RpcServer& server,
 }
 
 Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
-                                             const MapState& state,
+                                             const RpcPeer& peer, const MapState& state,
                                              Transaction& transaction) const {
   EVAC_TRY(controller_.check_reconciled());
   EVAC_TRY(check_not_superseded(state, request));
@@ -129,6 +130,7 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
   volume.settings.disk_class =
       request.disk_class ? request.disk_class : choose_default_class(domains);
   EVAC_TRY(choose_stripes(state, request.stripe_width, request.stripe_unit_blocks, volume));
+  EVAC_TRY(enforce_quota(transaction, state, peer, volume, request.size_bytes));
   EVAC_TRY(validate_size(state, volume, request.size_bytes));
   EVAC_TRY(Placement(controller_.fleet, state, volume.settings.disk_class).place_new_extent());
   if (request.is_reserved) {
@@ -141,11 +143,12 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
 
 Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(check_volume_access(peer->identity, request.name));
   EVAC_CO_TRY(validate_name("volume", request.name, kMaximumVolumeNameLength));
   EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   VolumeId id = VolumeId::none;
   const auto build_creation = [&](const MapState& state, Transaction& transaction) -> Result<void> {
-    id = EVAC_TRY(add_creation(request, state, transaction));
+    id = EVAC_TRY(add_creation(request, *peer, state, transaction));
     return {};
   };
   EVAC_CO_TRY(co_await creations_.update(bind_to_peer(peer, build_creation), request.name));
@@ -179,6 +182,9 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
                                                       const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   EVAC_CO_TRY(controller_.check_reconciled());
+  if (const VolumeRecord* stored = controller_.get_map().find_volume(request.volume)) {
+    EVAC_CO_TRY(check_quota(controller_.get_map(), *peer, *stored, request.size_bytes));
+  }
   const VolumeRecord volume =
       EVAC_CO_TRY(find_live_volume(controller_.get_map(), request.volume, request.reference));
   if (peer->identity && peer->identity->role == kGatewayRole &&
@@ -254,6 +260,8 @@ Task<Result<VolumeRecord>> VolumeService::configure_volume(const ConfigureVolume
           EVAC_TRY(check_disk_class(controller_.fleet.get_domains(), *request.disk_class));
           settings.disk_class = request.disk_class;
         }
+        settings.limits = {request.iops.value_or(settings.limits.iops),
+                           request.bytes_per_second.value_or(settings.limits.bytes_per_second)};
         if (encode_value(settings) == previous_encoding) return {};
         if (std::exchange(settings.revision, state.get_revision()) != request.settings_revision) {
           return make_error(ErrorCode::invalid_argument,
@@ -291,6 +299,7 @@ Task<Result<VolumeRecord>> VolumeService::extend_volume(
           VolumeRecord volume = EVAC_TRY(find_live_volume(state, id, reference));
           volume.size_bytes = std::max(volume.size_bytes, size_bytes);
           if (needs_reservation(volume) || !has_all_entries(state, volume)) return {};
+          EVAC_TRY(enforce_quota(transaction, state, *peer, volume, volume.size_bytes));
           volume.state = VolumeState::ready;
           add_volume_change(transaction, state, volume);
           return {};

@@ -28,8 +28,8 @@ class VolumeService {
                                               const RpcServer::Peer& peer);
 
   /// Adds the record of the requested volume, unless it exists, and returns its id.
-  Result<VolumeId> add_creation(const CreateVolumeRequest& request, const MapState& state,
-                                Transaction& transaction) const;
+  Result<VolumeId> add_creation(const CreateVolumeRequest& request, const RpcPeer& peer,
+                                const MapState& state, Transaction& transaction) const;
   Task<Result<VolumeRecord>> extend_volume(VolumeId id,
                                            const std::optional<VolumeReference>& reference,
                                            uint64_t size_bytes, bool is_reserved,

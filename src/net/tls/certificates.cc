@@ -60,6 +60,14 @@ Result<Credentials> create_credentials(const PeerIdentity& identity, Duration li
   for (const std::string& volume : identity.volumes) {
     EVAC_TRY(add_subject_field(certificate, NID_description, "volume", volume));
   }
+  if (!identity.volume_prefix.empty()) {
+    EVAC_TRY(
+        add_subject_field(certificate, NID_businessCategory, "prefix", identity.volume_prefix));
+  }
+  if (identity.quota_bytes > 0) {
+    EVAC_TRY(
+        add_subject_field(certificate, NID_title, "quota", std::to_string(identity.quota_bytes)));
+  }
   return result;
 }
 

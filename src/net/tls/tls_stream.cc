@@ -8,6 +8,8 @@
 #include "base/ids.h"
 #include "net/tcp.h"
 
+#include <charconv>
+
 namespace evac {
 namespace {
 
@@ -296,9 +298,14 @@ std::optional<PeerIdentity> TlsStream::get_peer_identity() const {
 }
 
 PeerIdentity read_identity(const X509& certificate) {
+  const std::string quota = get_subject_field(certificate, NID_title);
+  // A malformed quota stays 0, which permits no volume.
+  uint64_t quota_bytes = 0;
+  std::from_chars(quota.data(), quota.data() + quota.size(), quota_bytes);
   return PeerIdentity{get_subject_field(certificate, NID_organizationalUnitName),
                       get_subject_field(certificate, NID_commonName),
-                      list_subject_values(certificate, NID_description)};
+                      list_subject_values(certificate, NID_description),
+                      get_subject_field(certificate, NID_businessCategory), quota_bytes};
 }
 
 }  // namespace evac

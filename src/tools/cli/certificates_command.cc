@@ -78,13 +78,14 @@ void register_certificates_commands(Command root) {
           {"evac certificates issue storage server-17 --directory pki",
            "evac certificates issue gateway gateway-1 --directory pki --host 10.0.0.8",
            "evac certificates issue client radiology --directory pki --volume scans archive",
-           "evac certificates issue reader backup --directory pki --volume scans"},
+           "evac certificates issue reader backup --directory pki --volume scans",
+           "evac certificates issue provisioner acme --directory pki --prefix acme- --quota 10TiB"},
           [options](Invocation& invocation) { return issue_identity(invocation, *options); })
-      .add_option(
-          {"ROLE", "",
-           "storage, controller, etcd, gateway, operator, monitor, scorer, client or reader",
-           Presence::required},
-          request.identity.role, parse_text)
+      .add_option({"ROLE", "",
+                   "storage, controller, etcd, gateway, operator, monitor, scorer, provisioner, "
+                   "client or reader",
+                   Presence::required},
+                  request.identity.role, parse_text)
       .add_option({"NAME", "", "For a server, the `name` in its configuration", Presence::required},
                   request.identity.name, parse_text)
       .add_option(make_certificate_directory_option(), options->directory, parse_text)
@@ -93,6 +94,12 @@ void register_certificates_commands(Command root) {
           request.hosts)
       .add_list({"--volume", "NAME", "client: the volumes that it may use; reader: may read"},
                 request.identity.volumes)
+      .add_option({"--prefix", "TEXT",
+                   "provisioner, client and reader: all volumes whose names start with this"},
+                  request.identity.volume_prefix, parse_text)
+      .add_option(
+          {"--quota", "SIZE", "provisioner: the most that the sizes of its volumes add up to"},
+          request.identity.quota_bytes, parse_size)
       .add_option({"--lifetime", "DURATION", "Period of validity (default: 1825d)"},
                   request.lifetime, parse_positive_duration);
   register_renewal_commands(group);

@@ -53,6 +53,7 @@ Result<void> show_volume(Invocation& invocation, ClusterSession& session,
       {"Reserved", volume.reserved_bytes > 0 ? "yes" : "no"},
       {"Extent size", format_size(extent_size)},
       {"Class", describe_class(volume)},
+      {"Limits", describe_limits(volume)},
       {"Stripes", describe_stripes(volume)},
       {"Shared", volume.is_shared ? "yes" : "no"},
       {"Owner", volume.has_owner() ? volume.owner : "none"}};

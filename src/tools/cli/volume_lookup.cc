@@ -55,6 +55,8 @@ Json convert_to_json(const VolumeRecord& volume) {
       {"reserved_bytes", volume.reserved_bytes},
       {"shared", volume.is_shared},
       {"class", volume.settings.disk_class ? Json(describe_class(volume)) : Json()},
+      {"iops_limit", volume.settings.limits.iops},
+      {"bandwidth_limit_bytes", volume.settings.limits.bytes_per_second},
       {"stripe_width", is_striped ? volume.stripe_width : 1},
       {"stripe_unit_bytes", is_striped ? Json(volume.stripe_unit_blocks * kBlockSize) : Json()}};
 }
@@ -87,6 +89,14 @@ Result<DiskKind> parse_disk_kind(std::string_view text) {
 std::string describe_class(const VolumeRecord& volume) {
   return std::string(volume.settings.disk_class ? get_kind_name(*volume.settings.disk_class)
                                                 : "any");
+}
+
+std::string describe_limits(const VolumeRecord& volume) {
+  const VolumeLimits& limits = volume.settings.limits;
+  std::vector<std::string> parts;
+  if (limits.iops > 0) parts.push_back(fmt::format("{} requests", limits.iops));
+  if (limits.bytes_per_second > 0) parts.push_back(format_size(limits.bytes_per_second));
+  return parts.empty() ? "none" : fmt::format("{} a second", fmt::join(parts, " and "));
 }
 
 std::string describe_stripes(const VolumeRecord& volume) {

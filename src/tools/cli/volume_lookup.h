@@ -22,6 +22,7 @@ std::string format_used_size(const VolumeRecord& volume, const VolumeUsageTable&
 std::string describe_stripes(const VolumeRecord& volume);
 Result<DiskKind> parse_disk_kind(std::string_view text);
 std::string describe_class(const VolumeRecord& volume);
+std::string describe_limits(const VolumeRecord& volume);
 std::vector<std::string> format_disks(const ReplicaSet& disks);
 
 /// The option that fetch_trashed_volume resolves.

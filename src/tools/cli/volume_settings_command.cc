@@ -31,6 +31,27 @@ Result<void> set_volume_class(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
+Result<void> limit_volume(Invocation& invocation, ClusterSession& session,
+                          const VolumeSettingsOptions& options) {
+  if (!options.request.iops && !options.request.bytes_per_second) {
+    return invocation.make_usage_error(
+        "pass --iops or --bandwidth; `evac volume show` prints the present limits");
+  }
+  const VolumeRecord volume = EVAC_TRY(configure_volume(session, options));
+  print_result(invocation, convert_to_json(volume),
+               fmt::format("Limits of volume {}: {}", volume.name, describe_limits(volume)));
+  return {};
+}
+
+/// A number without its unit would nearly stop the volume.
+Result<uint64_t> parse_bandwidth(std::string_view text) {
+  if (text.ends_with("/s")) text.remove_suffix(2);
+  const uint64_t byte_count = EVAC_TRY(parse_size(text));
+  if (byte_count == 0 || byte_count >= kBlockSize) return byte_count;
+  return make_error(ErrorCode::invalid_argument,
+                    "'{}' is below 64KiB a second; add a unit such as MiB", text);
+}
+
 }  // namespace
 
 void register_volume_settings_commands(Command volume_group) {
@@ -43,6 +64,16 @@ void register_volume_settings_commands(Command volume_group) {
       .add_option(name, options->name, parse_text)
       .add_option({"CLASS", "", "hdd or ssd", Presence::required}, options->request.disk_class,
                   parse_disk_kind);
+  volume_group
+      .add_command("limit", "Limit the requests and bytes a second of a volume",
+                   {"evac volume limit scans --iops 500 --bandwidth 100MiB",
+                    "evac volume limit scans --iops 0"},
+                   make_cluster_action(limit_volume, options))
+      .add_option(name, options->name, parse_text)
+      .add_option({"--iops", "N", "Requests a second; 0 removes the limit"}, options->request.iops,
+                  make_integer_parser(0, UINT32_MAX))
+      .add_option({"--bandwidth", "SIZE", "Bytes a second, read and written; 0 removes the limit"},
+                  options->request.bytes_per_second, parse_bandwidth);
 }
 
 }  // namespace evac

@@ -1,0 +1,54 @@
+#include "controller/services/tenant_quota.h"
+
+#include "config/units.h"
+#include "controller/map/map_cache.h"
+#include "protocol/access.h"
+
+namespace evac {
+namespace {
+
+/// One key serves all tenants, because prefixes can overlap.
+constexpr std::string_view kQuotaFenceKey = "quota_fence";
+
+/// A growth raises the reservation before the size.
+uint64_t get_charged_bytes(const VolumeRecord& volume) {
+  return std::max(volume.size_bytes, volume.reserved_bytes);
+}
+
+}  // namespace
+
+Result<void> check_quota(const MapState& state, const RpcPeer& peer, const VolumeRecord& volume,
+                         uint64_t size_bytes) {
+  if (!is_provisioner(peer.identity)) return {};
+  EVAC_TRY(check_volume_access(peer.identity, volume.name));
+  const VolumeRecord* stored = state.find_volume(volume.id);
+  // The repetition of a request succeeds, also above a quota that was lowered.
+  if (stored != nullptr && size_bytes <= get_charged_bytes(*stored)) return {};
+  const PeerIdentity& identity = *peer.identity;
+  uint64_t other_bytes = 0;
+  uint64_t trashed_bytes = 0;
+  for (const auto& [id, other] : state.get_volumes()) {
+    if (id == volume.id || other.state == VolumeState::deleting ||
+        !other.name.starts_with(identity.volume_prefix))
+      continue;
+    other_bytes += get_charged_bytes(other);
+    if (other.state == VolumeState::trashed) trashed_bytes += get_charged_bytes(other);
+  }
+  if (size_bytes <= identity.quota_bytes - std::min(other_bytes, identity.quota_bytes)) return {};
+  return make_error(ErrorCode::permission_denied,
+                    "size={} exceeds the quota={} of name={}: the other volumes with prefix='{}' "
+                    "have {}, of which {} is in the trash",
+                    format_exact_size(size_bytes), format_exact_size(identity.quota_bytes),
+                    identity.name, identity.volume_prefix, format_size(other_bytes),
+                    format_size(trashed_bytes));
+}
+
+Result<void> enforce_quota(Transaction& transaction, const MapState& state, const RpcPeer& peer,
+                           const VolumeRecord& volume, uint64_t size_bytes) {
+  if (!is_provisioner(peer.identity)) return {};
+  EVAC_TRY(check_quota(state, peer, volume, size_bytes));
+  add_guarded_change(transaction, state, encode_record(kQuotaFenceKey, get_random().draw_uuid()));
+  return {};
+}
+
+}  // namespace evac
