@@ -16,7 +16,7 @@ file(RELATIVE_PATH relative_include_directory /${CMAKE_INSTALL_LIBDIR} /${CMAKE_
 configure_file(packaging/evacstore.pc.in evacstore.pc @ONLY)
 install(FILES ${CMAKE_BINARY_DIR}/evacstore.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 install(DIRECTORY include/evac TYPE INCLUDE)
-install(PROGRAMS packaging/evac-demo TYPE BIN)
+install(PROGRAMS packaging/evac-demo packaging/evac-target TYPE BIN)
 install(FILES packaging/evac.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
         RENAME evac)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
@@ -35,6 +35,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server (>= 3.4.17), systemd | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "bash-completion, etcd-client, libipsec-mb1, smartmontools")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "iproute2, iputils-arping, kmod")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
                                        ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
 include(CPack)

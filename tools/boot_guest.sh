@@ -49,6 +49,8 @@ cp /bin/busybox "$root"
 /busybox mkdir /host/dev/shm
 /busybox mount --bind /shm /host/dev/shm
 /busybox mount -t tmpfs tmpfs /host/run
+/busybox mkdir -p /host/usr/lib/modules
+/busybox ln -s "$directory"/kernel/lib/modules/* /host/usr/lib/modules
 echo 1 >/host/proc/sys/net/ipv4/conf/all/route_localnet
 /busybox ip address add 127.0.0.15/24 scope global dev eth0
 /busybox ip link set eth0 up

@@ -26,7 +26,7 @@ lint_python() {
 }
 
 lint_shell() {
-  find_sources -name '*.sh' -o -name '*.bash' -o -path ./.ci/run -o -path ./packaging/evac-demo \
+  find_sources -name '*.sh' -o -name '*.bash' -o -path ./.ci/run -o -path './packaging/evac-*' \
     -o -path './packaging/debian/*' | xargs -0 shellcheck
 }
 

@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import threading
 from collections.abc import Iterator
 from pathlib import Path
 
+from harness.polling import wait_until
 from harness.programs import EVAC_BINARY, REPOSITORY_ROOT
 
 GUEST_TIMEOUT = 900
@@ -50,6 +52,27 @@ class Guest:
                  "systemctl mask -q getty.target systemd-tmpfiles-setup.service timers.target")
         self._send_line("exec /lib/systemd/systemd --unit multi-user.target --show-status=no")
         self._read_until("guest is ready")
+
+    @contextlib.contextmanager
+    def pause(self) -> Iterator[None]:
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._process.send_signal(signal.SIGCONT)
+
+    def get_unit_property(self, unit: str, name: str) -> str:
+        return self.run(f"systemctl show --value -p {name} {unit} | cat")
+
+    def wait_for_unit_state(self, unit: str, state: str) -> None:
+        wait_until(lambda: self.get_unit_property(unit, "SubState") == state,
+                   f"{unit=} in {state=}", GUEST_TIMEOUT, interval=1)
+
+    def wait_for_unit_restart(self, unit: str) -> None:
+        """A slow guest could miss the state between two attempts, so this reads their count."""
+        count = int(self.get_unit_property(unit, "NRestarts"))
+        wait_until(lambda: int(self.get_unit_property(unit, "NRestarts")) > count,
+                   f"a restart of {unit=}", GUEST_TIMEOUT, interval=1)
 
     def power_off(self) -> None:
         """Shuts systemd down, and waits until the machine has stopped."""

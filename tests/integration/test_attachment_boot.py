@@ -2,7 +2,7 @@
 
 import re
 
-from guest import GUEST_TIMEOUT, boot_guest
+from guest import boot_guest
 from harness.polling import wait_until
 from harness.programs import REPOSITORY_ROOT, run_program
 
@@ -35,22 +35,6 @@ def read_fstab_line():
     return re.search(r"/run/evacstore/volumes/scans /srv/scans .*", manual)[0]
 
 
-def get_property(guest, unit, name):
-    return guest.run(f"systemctl show --value -p {name} {unit} | cat")
-
-
-def wait_for_state(guest, unit, state):
-    wait_until(lambda: get_property(guest, unit, "SubState") == state, f"{unit=} in {state=}",
-               GUEST_TIMEOUT, interval=1)
-
-
-def wait_for_restart(guest, unit):
-    """A slow guest could miss the state between two attempts, so this reads their count."""
-    count = get_property(guest, unit, "NRestarts")
-    wait_until(lambda: int(get_property(guest, unit, "NRestarts")) > int(count),
-               f"a restart of {unit=}", GUEST_TIMEOUT, interval=1)
-
-
 def test_mounts_once_the_cluster_returns_and_unmounts_before_the_network_stops(
         start_cluster, tmp_path):
     cluster = start_cluster(tls=True, servers=3, racks=3, gateways=1)
@@ -68,13 +52,13 @@ def test_mounts_once_the_cluster_returns_and_unmounts_before_the_network_stops(
         cluster.stop_all()
         guest.start_systemd()
         # The first attempt fails for lack of a configuration, and the next waits for the cluster.
-        wait_for_restart(guest, "evacstore-attach@scans")
+        guest.wait_for_unit_restart("evacstore-attach@scans")
         guest.write_file("/etc/evacstore/attach-scans.conf", f"EVAC_CLUSTER={cluster.directory}")
-        wait_for_restart(guest, "evacstore-attach@scans")
-        wait_for_state(guest, "evacstore-attach@scans", "start")
-        wait_for_state(guest, "multi-user.target", "active")
+        guest.wait_for_unit_restart("evacstore-attach@scans")
+        guest.wait_for_unit_state("evacstore-attach@scans", "start")
+        guest.wait_for_unit_state("multi-user.target", "active")
         cluster.start_all()
-        wait_for_state(guest, "application", "exited")
+        guest.wait_for_unit_state("application", "exited")
 
         guest.run("systemctl reload evacstore-attach@scans && sync")
         wait_until(lambda: guest.run("grep -c 'serving device' /run/evacstore/scans.log") == "2",

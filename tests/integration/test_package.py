@@ -90,4 +90,5 @@ def test_removal_stops_attachments_and_then_the_other_units(tmp_path):
     script = 'systemctl() { echo "$@"; }\n' + script.replace("/run/systemd/system", str(tmp_path))
     assert run_program("sh", "-c", script, "prerm", "upgrade").stdout == ""
     assert run_program("sh", "-c", script, "prerm", "remove").stdout.splitlines() == [
-        "stop evacstore-attach@*.service", "stop evacstore@*.service"]
+        "stop evacstore-attach@*.service evacstore-iscsi@*.service evacstore-nvme@*.service",
+        "stop evacstore@*.service"]

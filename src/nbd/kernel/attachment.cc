@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "client/volume_handle.h"
+#include "map/ownership.h"
 #include "map/volume_reference.h"
 #include "nbd/kernel/device_identity.h"
 #include "nbd/kernel/kernel_device.h"
@@ -23,6 +24,7 @@ namespace fs = std::filesystem;
 /// The default would split a large request into many wake-ups.
 constexpr int kSocketBufferSize = 4 * kMiB;
 constexpr Duration kDeviceCallPollInterval = 5ms;
+constexpr Duration kFencePollInterval = 500ms;
 
 /// Returns the kernel's end and the non-blocking one of this process.
 Result<std::pair<FileDescriptor, FileDescriptor>> create_socket_pair() {
@@ -83,6 +85,15 @@ Task<void> maintain_device(VolumeClient& client, VolumeHandle& volume, RequestTr
   }
 }
 
+Task<void> report_fence(const VolumeSession& session, std::function<void()> on_fenced) {
+  while (is_eligible(session.get_record(), session.get_options().token)) {
+    co_await sleep_for(kFencePollInterval);
+  }
+  log_message(LogLevel::warning, "the device can no longer write: volume={} owner='{}'",
+              session.get_record().name, session.get_record().owner);
+  on_fenced();
+}
+
 /// Also removes the links that a former device with the same path has left.
 Result<void> link_device(const std::string& volume_name, const fs::path& device_path) {
   const fs::path link_path = make_link_path(volume_name);
@@ -126,6 +137,7 @@ Task<Result<void>> serve_device(VolumeClient& client, VolumeHandle& volume,
   if (index) {
     EVAC_CO_TRY(reconnect_device(*index, backend, kernel_end));
   } else {
+    if (options.takes_ownership) EVAC_CO_TRY(co_await volume.acquire_writer());
     index =
         EVAC_CO_TRY(create_device({backend, volume.get_size(), volume.is_read_only()}, kernel_end));
   }
@@ -139,6 +151,8 @@ Task<Result<void>> serve_device(VolumeClient& client, VolumeHandle& volume,
   RequestTracker requests;
   TaskScope maintenance;
   maintenance.spawn(maintain_device(client, volume, requests, *index, backend, options.on_ready));
+  if (!volume.is_read_only())
+    maintenance.spawn(report_fence(volume.get_session(), options.on_fenced));
   co_return co_await serve_requests(stream, volume, {}, {.request_tracker = &requests});
 }
 

@@ -27,6 +27,10 @@ struct AttachmentOptions {
   bool is_restart = false;
   /// Called once the device is served.
   std::function<void()> on_ready;
+  /// Called once the device can never write again, after a fence or another session's write.
+  std::function<void()> on_fenced;
+  /// Creates a device only after this host has become the volume's owner.
+  bool takes_ownership = false;
 };
 
 /// Creates the device, or resumes the one of an earlier process, and serves its requests. Succeeds

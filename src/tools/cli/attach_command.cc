@@ -39,6 +39,7 @@ struct AttachOptions {
   bool is_foreground = false;
   bool is_restart = false;
   bool is_forced = false;
+  bool takes_ownership = false;
 };
 
 fs::path make_state_path(const std::string& name, std::string_view extension) {
@@ -90,12 +91,15 @@ Result<void> serve_device(const ClientConfig& config, const AttachOptions& optio
   // The kernel needs this process to free memory, so it must neither wait for that nor be killed.
   ::prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL);
   std::ofstream("/proc/self/oom_score_adj") << -1000;
+  const fs::path fence_path = make_state_path(options.name, "fenced");
+  ::unlink(fence_path.c_str());
   EventLoop loop;
   ClusterNetwork network(config.security, config.controllers);
   return loop.run(nbd::serve_attachment(
       network, {config.controllers, GatewayOptions().client.io_timeout},
       {options.name, options.is_read_only, options.is_restart || has_inherited_lock,
-       [&] { lock.mark_server_ready(); }}));
+       [&] { lock.mark_server_ready(); }, [&] { std::ofstream(fence_path).close(); },
+       options.takes_ownership}));
 }
 
 /// Restarts the serving process for as long as the device exists. It runs `program` by its path, so
@@ -123,6 +127,7 @@ Result<void> serve_device(const ClientConfig& config, const AttachOptions& optio
                                             options.name.c_str(), "--cluster", cluster_path.c_str(),
                                             "--foreground"};
       if (options.is_read_only) arguments.push_back("--read-only");
+      if (options.takes_ownership) arguments.push_back("--own");
       if (is_restart) arguments.push_back("--restart");
       arguments.push_back(nullptr);
       ::execv(program.c_str(), const_cast<char* const*>(arguments.data()));
@@ -185,6 +190,9 @@ Result<void> check_existing_device(const AttachOptions& options,
 }
 
 Result<void> attach_volume(Invocation& invocation, const AttachOptions& options) {
+  if (options.takes_ownership && options.is_read_only) {
+    return invocation.make_usage_error("--own excludes --read-only");
+  }
   const ClientConfig config = EVAC_TRY(invocation.load_client_config());
   if (options.is_foreground) return serve_device(config, options);
   const AttachmentLock lock = EVAC_TRY(open_lock(options.name));
@@ -277,6 +285,7 @@ Result<void> detach_volume(Invocation& invocation, const AttachOptions& options)
   } else if (!is_read_only) {
     release = check_release(invocation, options.name, backend);
   }
+  ::unlink(make_state_path(options.name, "fenced").c_str());
   if (!release) {
     return make_error(release.error().code,
                       "detached {}, but this host can still be the owner of volume '{}': {}", path,
@@ -298,6 +307,8 @@ void register_attach_commands(Command volume_group) {
           [options](Invocation& invocation) { return attach_volume(invocation, *options); })
       .add_option(name, options->name, parse_text)
       .add_flag("--read-only", "Create a read-only device", options->is_read_only)
+      .add_flag("--own", "Create the device only if this host can become the owner at once",
+                options->takes_ownership)
       .add_flag("--restart",
                 "Serve the existing device with the installed program, after an upgrade",
                 options->is_restart)

@@ -9,7 +9,7 @@
 namespace evac {
 
 /// No TLS URI suits every NBD program: qemu has no `nbds` scheme, and fio refuses paths in a URI.
-enum class NbdProgram : uint8_t { libnbd, qemu, fio, qemu_system };
+enum class NbdProgram : uint8_t { libnbd, qemu, fio, qemu_system, libvirt };
 
 /// Returns the arguments that name the volume to `program`. Without TLS, that is one URI.
 /// Warns on stderr if fio would not find the credentials of `config`.
@@ -20,10 +20,11 @@ Result<void> check_gateway_index(const ClientConfig& config, size_t gateway_inde
 
 inline OptionSpecification make_program_option() {
   return {"--program", "NAME",
-          "The form for libnbd (default), qemu (its tools), qemu-system or fio"};
+          "The form for libnbd (default), qemu (its tools), qemu-system, libvirt or fio"};
 }
 inline Result<NbdProgram> parse_nbd_program(std::string_view text) {
-  return make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system"})(text);
+  return make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system", "libvirt"})(
+      text);
 }
 
 }  // namespace evac

@@ -116,12 +116,13 @@ Result<SessionToken> make_destination_token(const VolumeRecord& volume, Uuid vol
 Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
                               const VolumeOptions& options) {
   EVAC_TRY(check_gateway_index(session.get_config(), options.gateway_index));
-  const bool is_reconnecting =
-      options.program == NbdProgram::qemu || options.program == NbdProgram::qemu_system;
-  if (options.source_export &&
-      (options.program != NbdProgram::qemu_system || options.is_read_only)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "--successor-of needs --program qemu-system, and excludes --read-only");
+  const bool is_machine =
+      options.program == NbdProgram::qemu_system || options.program == NbdProgram::libvirt;
+  const bool is_reconnecting = is_machine || options.program == NbdProgram::qemu;
+  if (options.source_export && (!is_machine || options.is_read_only)) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "--successor-of needs --program qemu-system or libvirt, and excludes --read-only");
   }
   nbd::ExportName export_name{.volume_name = options.name, .is_read_only = options.is_read_only};
   const auto listing = session.call_controller(ListVolumesRequest{}, 3s);
