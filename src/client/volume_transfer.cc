@@ -19,12 +19,7 @@ Task<Result<void>> copy_chunk(Volume& source, Volume& target, ChangedRange chunk
   if (chunk.is_zero) co_return co_await target.write_zeroes(chunk.offset, chunk.length);
   const Buffer data = Buffer::allocate(chunk.length);
   EVAC_CO_TRY(co_await read_exactly(source, chunk.offset, data.get_span()));
-  ChangedRanges runs;
-  for (uint64_t offset = 0; offset < data.size(); offset += kBlockSize) {
-    const uint64_t length = std::min<uint64_t>(kBlockSize, data.size() - offset);
-    append_changed_range(runs,
-                         {offset, length, is_all_zeros(data.get_span().subspan(offset, length))});
-  }
+  const ChangedRanges runs = split_by_zeros(data.get_span());
   co_return co_await run_concurrently(runs.size(), runs.size(), [&](size_t index) {
     const auto& [offset, length, is_zero] = runs[index];
     return is_zero ? target.write_zeroes(chunk.offset + offset, length)
@@ -67,6 +62,17 @@ Task<Result<void>> read_exactly(Volume& volume, uint64_t offset, std::span<std::
 bool is_all_zeros(std::span<const std::byte> bytes) {
   return bytes.empty() || (bytes.front() == std::byte{0} &&
                            std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
+}
+
+ChangedRanges split_by_zeros(std::span<const std::byte> bytes) {
+  ChangedRanges runs;
+  for (uint64_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
+    const uint64_t length = std::min<uint64_t>(kBlockSize, bytes.size() - offset);
+    const bool is_zero = is_all_zeros(bytes.subspan(offset, length));
+    if (runs.empty() || runs.back().is_zero != is_zero) runs.push_back({offset, 0, is_zero});
+    runs.back().length += length;
+  }
+  return runs;
 }
 
 Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRanges& ranges,

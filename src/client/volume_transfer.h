@@ -15,6 +15,8 @@ using TransferProgress = std::function<void(uint64_t copied_bytes, uint64_t tota
 /// Fills `destination` with the bytes from `offset` on.
 Task<Result<void>> read_exactly(Volume& volume, uint64_t offset, std::span<std::byte> destination);
 bool is_all_zeros(std::span<const std::byte> bytes);
+/// Divides `bytes`, which start at a block, into runs of blocks with and without data.
+ChangedRanges split_by_zeros(std::span<const std::byte> bytes);
 
 /// Makes the `ranges` of `target` equal to those of `source`, with many requests in progress.
 /// Blocks of zeros take no space in `target`. `progress` can be empty.

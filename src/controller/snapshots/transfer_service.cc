@@ -13,7 +13,8 @@ constexpr size_t kMaximumCommandLength = 4096;
 Result<void> check_transfer_target(const VolumeRecord& volume,
                                    const BeginTransferRequest& request) {
   EVAC_TRY(check_reference(volume, request.reference));
-  if (volume.is_shared) {
+  // Only a shared volume that was created as partial has had no other writer.
+  if (volume.is_shared && !volume.transfer) {
     return make_error(ErrorCode::invalid_argument, "shared volume '{}' cannot be rewritten",
                       volume.name);
   }
@@ -70,7 +71,10 @@ Task<Result<VolumeRecord>> commit_transfer_start(
 }
 
 Result<bool> end_transfer(VolumeRecord& volume, TokenId token) {
-  if (token == TokenId::none || volume.sessions.last_writer != token) {
+  // A shared volume records no writer, and never becomes partial again.
+  if (volume.is_shared && !volume.transfer) return false;
+  const TokenId writer = volume.is_shared ? volume.transfer->token : volume.sessions.last_writer;
+  if (token == TokenId::none || writer != token) {
     return make_error(ErrorCode::fenced, "another command has fenced the transfer to volume '{}'",
                       volume.name);
   }

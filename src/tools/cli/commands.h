@@ -40,6 +40,8 @@ void register_statistics_command(Command volume_group);
 void register_volume_extents_command(Command volume_group);
 void register_reservation_commands(Command volume_group);
 void register_volume_settings_commands(Command volume_group);
+void register_import_command(Command volume_group);
+void register_export_command(Command volume_group);
 void register_upgrade_commands(Command root);
 void register_run_command(Command root);
 

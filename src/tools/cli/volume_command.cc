@@ -246,6 +246,8 @@ void register_volume_commands(Command root) {
                   options->source_export, parse_source_export);
   register_reservation_commands(group);
   register_volume_settings_commands(group);
+  register_import_command(group);
+  register_export_command(group);
   register_statistics_command(group);
   register_volume_extents_command(group);
   register_ownership_commands(group);

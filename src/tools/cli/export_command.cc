@@ -1,0 +1,228 @@
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "protocol/client_messages.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/image_file.h"
+#include "tools/cli/snapshot_lookup.h"
+#include "tools/cli/transfer_progress.h"
+
+namespace evac {
+namespace {
+
+constexpr uint64_t kExportChunkSize = 2 * kMiB;
+constexpr size_t kConcurrentExportChunks = 32;
+/// Expires the snapshot of an export that was killed.
+constexpr Duration kExportSnapshotLifetime = 7 * 24h;
+
+struct ExportOptions {
+  std::string name;
+  std::string path;
+  bool is_forced = false;
+};
+
+struct ExportedImage {
+  uint64_t size_bytes = 0;
+  uint64_t data_bytes = 0;
+  /// Of the blocks that are not zeros, and their offsets. Computed only for a shared volume.
+  uint64_t digest = 0;
+};
+
+/// Reads the data of `volume` concurrently, and passes it to `writer` in order, unless that is
+/// null.
+Task<Result<ExportedImage>> read_image(Volume& volume, std::shared_ptr<ImageWriter> writer,
+                                       TransferProgress progress) {
+  const ChangedRanges ranges = EVAC_CO_TRY(co_await list_changed_ranges(volume, ""));
+  const uint64_t total_bytes = count_data_bytes(ranges);
+  ExportedImage image{volume.get_size()};
+  auto range = ranges.begin();
+  uint64_t next_offset = 0;
+  uint64_t started_bytes = 0;
+  uint64_t completed_bytes = 0;
+  Result<void> status;
+  Signal chunk_completed;
+  const auto write_chunk = [&](uint64_t offset, Buffer data) -> Task<Result<void>> {
+    ChangedRanges runs = split_by_zeros(data.get_span());
+    std::erase_if(runs, std::mem_fn(&ChangedRange::is_zero));
+    image.data_bytes += count_data_bytes(runs);
+    for (size_t start = 0; volume.is_shared() && start < data.size(); start += kBlockSize) {
+      const std::span block = data.get_span().subspan(start, kBlockSize);
+      if (!is_all_zeros(block)) image.digest += mix_bits(compute_hash(block) + offset + start);
+    }
+    if (!writer) co_return {};
+    co_return co_await EventLoop::get_current().run_blocking([=]() -> Result<void> {
+      for (const ChangedRange& run : runs) {
+        EVAC_TRY(writer->write_data(offset + run.offset,
+                                    data.get_span().subspan(run.offset, run.length)));
+      }
+      return {};
+    });
+  };
+  const auto copy_chunks = [&]() -> Task<void> {
+    while (status && range != ranges.end()) {
+      const uint64_t offset = std::max(next_offset, range->offset);
+      const uint64_t range_end = range->offset + range->length;
+      next_offset = std::min(range_end, (offset / kExportChunkSize + 1) * kExportChunkSize);
+      if (next_offset == range_end) ++range;
+      const uint64_t length = next_offset - offset;
+      const uint64_t preceding_bytes = std::exchange(started_bytes, started_bytes + length);
+      const Result<Buffer> data = co_await read_contiguous(volume, offset, length);
+      while (status && completed_bytes < preceding_bytes) co_await chunk_completed.wait();
+      if (!status) break;
+      status = data ? co_await write_chunk(offset, *data) : std::unexpected(data.error());
+      completed_bytes += length;
+      chunk_completed.notify_all();
+      if (status) progress(completed_bytes, total_bytes);
+    }
+  };
+  TaskScope workers;
+  for (size_t index = 0; index < kConcurrentExportChunks; ++index) workers.spawn(copy_chunks());
+  co_await workers.join();
+  EVAC_CO_TRY(status);
+  co_return image;
+}
+
+/// True if a session can write without a change that `check_unwritten` sees.
+bool may_be_written(const VolumeRecord& volume) {
+  const SessionState& sessions = volume.sessions;
+  return volume.has_owner() ||
+         (sessions.activation && sessions.activation->token == sessions.last_writer);
+}
+
+std::unexpected<Error> make_written_error(const VolumeRecord& volume) {
+  return make_error(ErrorCode::conflict,
+                    "volume '{}' was written during its export, so the image is inconsistent; {}",
+                    volume.name,
+                    volume.is_shared ? "stop its writers, and repeat the command"
+                                     : "repeat the command, or export a snapshot");
+}
+
+Task<Result<void>> check_unwritten(VolumeClient& client, const VolumeRecord& before) {
+  const OpenVolumeRequest request{before.name, true};
+  const VolumeRecord after =
+      EVAC_CO_TRY(co_await client.get_controllers().call(request, kVolumeChangeTimeout)).volume;
+  if (after.id != before.id || after.has_owner() ||
+      after.sessions.last_claim != before.sessions.last_claim ||
+      after.sessions.last_writer_activation != before.sessions.last_writer_activation) {
+    co_return make_written_error(before);
+  }
+  co_return {};
+}
+
+Task<Result<ExportedImage>> export_unowned_volume(VolumeClient& client,
+                                                  const OpenVolumeRequest::Response& lookup,
+                                                  std::shared_ptr<ImageWriter> writer) {
+  const VolumeRecord& record = lookup.volume;
+  const OpenOptions options{.is_read_only = true,
+                            .volume_uuid = compute_volume_uuid(lookup.cluster.id, record)};
+  const std::shared_ptr<Volume> volume =
+      EVAC_CO_TRY(co_await client.open_volume(record.name, options));
+  const ExportedImage image = EVAC_CO_TRY(
+      co_await read_image(*volume, writer, make_progress_printer("Exporting " + record.name)));
+  if (record.is_shared) {
+    // The map records no write to a shared volume. Two equal passes held at the instant between
+    // them.
+    const ExportedImage second = EVAC_CO_TRY(
+        co_await read_image(*volume, nullptr, make_progress_printer("Verifying " + record.name)));
+    if (second.digest != image.digest) co_return make_written_error(record);
+  } else {
+    EVAC_CO_TRY(co_await check_unwritten(client, record));
+  }
+  co_return image;
+}
+
+Result<ExportedImage> export_snapshot(ClusterSession& session, const FoundSnapshot& found,
+                                      const std::shared_ptr<ImageWriter>& writer) {
+  ExportedImage image;
+  EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> snapshot = EVAC_CO_TRY(co_await open_snapshot(client, found));
+    image = EVAC_CO_TRY(co_await read_image(
+        *snapshot, writer, make_progress_printer("Exporting " + found.get_path())));
+    co_return {};
+  }));
+  return image;
+}
+
+Result<ExportedImage> export_through_snapshot(ClusterSession& session, const VolumeRecord& volume,
+                                              const std::shared_ptr<ImageWriter>& writer) {
+  const Uuid id = get_random().draw_uuid();
+  const SnapshotPath path{
+      volume.name, make_unused_snapshot_name(fmt::format("export-{:04x}", id.low & UINT16_MAX),
+                                             get_wall_time())};
+  if (const auto created = request_creation(
+          session,
+          {path.volume_name, path.snapshot_name, id, {.keep_duration = kExportSnapshotLifetime}});
+      !created) {
+    return make_error(created.error().code,
+                      "volume '{}' is being written, and its snapshot has failed; stop its writer, "
+                      "or export an existing snapshot: {}",
+                      volume.name, created.error().message);
+  }
+  const Result<FoundSnapshot> found = fetch_snapshot(session, path);
+  Result<ExportedImage> image =
+      found ? export_snapshot(session, *found, writer) : std::unexpected(found.error());
+  if (const auto deleted =
+          session.call_controller(DeleteSnapshotsRequest{{{volume.id, id}}}, kVolumeChangeTimeout);
+      !deleted) {
+    print_diagnostic("evac: warning: cannot delete snapshot {}/{}: {}\n", path.volume_name,
+                     path.snapshot_name, deleted.error().message);
+  }
+  return image;
+}
+
+Result<ExportedImage> export_image(ClusterSession& session, const std::string& name,
+                                   const std::shared_ptr<ImageWriter>& writer) {
+  if (name.contains('/')) {
+    return export_snapshot(
+        session, EVAC_TRY(fetch_snapshot(session, EVAC_TRY(parse_snapshot_argument(name)))),
+        writer);
+  }
+  const auto lookup = EVAC_TRY(session.call_controller(OpenVolumeRequest{name, true}));
+  EVAC_TRY(check_complete(lookup.volume));
+  if (may_be_written(lookup.volume)) return export_through_snapshot(session, lookup.volume, writer);
+  ExportedImage image;
+  EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    image = EVAC_CO_TRY(co_await export_unowned_volume(client, lookup, writer));
+    co_return {};
+  }));
+  return image;
+}
+
+Result<void> export_volume(Invocation& invocation, ClusterSession& session,
+                           const ExportOptions& options) {
+  const bool uses_stdout = options.path == "-";
+  if (uses_stdout && invocation.is_json)
+    return invocation.make_usage_error("--json needs standard output, so FILE cannot be -");
+  const std::shared_ptr<ImageWriter> writer =
+      EVAC_TRY(ImageWriter::create_image(options.path, options.is_forced));
+  const ExportedImage image = EVAC_TRY(export_image(session, options.name, writer));
+  EVAC_TRY(writer->finish_image(image.size_bytes));
+  if (uses_stdout) return {};
+  print_result(
+      invocation,
+      {{"name", options.name},
+       {"path", options.path},
+       {"size_bytes", image.size_bytes},
+       {"copied_bytes", image.data_bytes}},
+      fmt::format("Exported {} of {}, with {} of data, to {}", options.name,
+                  format_size(image.size_bytes), format_size(image.data_bytes), options.path));
+  return {};
+}
+
+}  // namespace
+
+void register_export_command(Command volume_group) {
+  const auto options = std::make_shared<ExportOptions>();
+  volume_group
+      .add_command("export", "Copy a volume or snapshot into a raw image, keeping holes",
+                   {"evac volume export scans scans.img",
+                    "evac volume export scans/monday - | zstd >monday.img.zst"},
+                   make_cluster_action(export_volume, options))
+      .add_option({"NAME", "", "A volume, or VOLUME/SNAPSHOT", Presence::required}, options->name,
+                  parse_text)
+      .add_option({"FILE", "", "A file, a device, or - for standard output", Presence::required},
+                  options->path, parse_text)
+      .add_flag("--force", "Overwrite an existing file or a device", options->is_forced);
+}
+
+}  // namespace evac
