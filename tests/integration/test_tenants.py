@@ -87,6 +87,15 @@ def test_provisioner_manages_only_its_prefix_within_its_quota(tls_cluster):
     assert [row["name"] for row in client.run_json("volume", "list")] == ["acme-1", "acme-2"]
     assert_refused(client, "volume", "create", "acme-3", "--size=1MiB")
 
+    provisioner.run("snapshot", "create", "acme-1/daily", "--keep=1d")
+    assert [row["name"] for row in provisioner.run_json("snapshot", "list")] == ["daily"]
+    assert_refused(provisioner, "snapshot", "create", "acme-1/locked", "--lock=1d")
+    assert_refused(provisioner, "snapshot", "delete", "acme-1/daily")
+    tls_cluster.run("group", "create", "acme-group", "acme-1", "other")
+    for target in ("other", "acme-group"):
+        assert_refused(provisioner, "snapshot", "create", f"{target}/weekly")
+    tls_cluster.run("group", "delete", "acme-group")
+
     for flag in ("--purge", "--force"):
         assert_refused(provisioner, "volume", "delete", "acme-2", flag)
     provisioner.run("volume", "delete", "acme-2")

@@ -7,6 +7,7 @@
 #include "controller/snapshots/snapshot_update.h"
 #include "map/snapshot_creation.h"
 #include "map/snapshots.h"
+#include "protocol/access.h"
 
 namespace evac {
 namespace {
@@ -56,7 +57,10 @@ Task<Result<std::vector<VolumeId>>> record_creation(ControllerState& controller,
     EVAC_TRY(controller.check_reconciled());
     std::vector<VolumeRecord> members = EVAC_TRY(find_target_volumes(state, request.target));
     creation.members.clear();
-    for (const VolumeRecord& volume : members) creation.members.push_back(volume.id);
+    for (const VolumeRecord& volume : members) {
+      if (peer) EVAC_TRY(check_volume_access(peer->identity, volume.name));
+      creation.members.push_back(volume.id);
+    }
     if (has_requested_snapshot(members.front(), 0, request.id)) return {};
     creation.group = members.front().name != request.target ? request.target : "";
     EVAC_TRY(request_snapshot(members, creation));
@@ -89,6 +93,12 @@ Task<Result<CreateSnapshotRequest::Response>> create_snapshot(ControllerState& c
                                                               CreateSnapshotRequest request,
                                                               std::string policy,
                                                               RpcServer::Peer peer) {
+  if (peer) EVAC_CO_TRY(check_volume_access(peer->identity, request.target));
+  // Not even an operator could free the space of a locked snapshot.
+  if (peer && is_provisioner(peer->identity) && request.options.lock_duration > 0s) {
+    co_return make_error(ErrorCode::permission_denied,
+                         "permission denied: --lock needs role=operator");
+  }
   EVAC_CO_TRY(validate_snapshot_options(request.options));
   const std::vector<VolumeId> members =
       EVAC_CO_TRY(co_await record_creation(controller, request, policy, peer));
