@@ -25,11 +25,12 @@ if [[ ! -f $directory/vmlinuz ]]; then
 fi
 exec {lock}<&-
 
+release=$(ls "$directory/kernel/lib/modules")
 mkdir -p "$root"/{lower,changes,host,shm}
 cp /bin/busybox "$root"
 {
   echo '#!/busybox sh'
-  /sbin/modprobe --dirname "$directory/kernel" --set-version "$(ls "$directory/kernel/lib/modules")" \
+  /sbin/modprobe --dirname "$directory/kernel" --set-version "$release" \
     --show-depends --all virtio_pci virtio_net virtio_blk 9pnet_virtio 9p overlay crc32c_generic \
     nbd ext4 xfs |
     awk '$1 == "insmod" && !seen[$2]++ {print $2}' | while read -r module; do
@@ -50,7 +51,7 @@ cp /bin/busybox "$root"
 /busybox mount --bind /shm /host/dev/shm
 /busybox mount -t tmpfs tmpfs /host/run
 /busybox mkdir -p /host/usr/lib/modules
-/busybox ln -s "$directory"/kernel/lib/modules/* /host/usr/lib/modules
+/busybox ln -s "$directory/kernel/lib/modules/$release" /host/usr/lib/modules
 echo 1 >/host/proc/sys/net/ipv4/conf/all/route_localnet
 /busybox ip address add 127.0.0.15/24 scope global dev eth0
 /busybox ip link set eth0 up

@@ -104,7 +104,7 @@ def test_initiators_continue_through_a_drain_and_a_failover(start_cluster, base_
                    f"! iscsi-inq {ISCSI_ARGUMENTS.replace('1234', '4321')}")
         identity = second.run(f"iscsi-inq -e 1 -c 128 {ISCSI_ARGUMENTS}")
         with drain_continuously(cluster):
-            run_iscsi_tests(second, "SCSI.ReadCapacity16,SCSI.Unmap.VPD,SCSI.WriteSame16.Simple")
+            run_iscsi_tests(second, "SCSI.ReadCapacity16,SCSI.Unmap.VPD,SCSI.Write16.DpoFua")
             wait_until(lambda: cluster.get_status()["cutovers_total"] > 0, "a cutover")
             wait_for_writes(second)
         for unit in UNITS.values():

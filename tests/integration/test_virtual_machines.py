@@ -1,5 +1,7 @@
 """The sessions of virtual machines that use printed options. All have one address."""
 
+from xml.etree import ElementTree
+
 import nbd
 import pytest
 
@@ -179,3 +181,18 @@ def test_idle_machine_reconnects_repeatedly_after_an_unclean_takeover(cluster, s
         cluster.kill_processes("gateway-0")
         cluster.start_process("gateway-0")
     machine.write_block(b"B")
+
+
+@pytest.mark.parametrize("flags", [[], ["--read-only"]])
+def test_libvirt_disk_names_a_usable_export(module_cluster, flags):
+    name = f"libvirt-{len(flags)}"
+    module_cluster.create_volume(name, "1MiB")
+    disk = ElementTree.fromstring(
+        module_cluster.run("volume", "uri", name, "--program=libvirt", *flags).stdout)
+    host = disk.find("source/host").attrib
+    handle = nbd.NBD()
+    handle.set_export_name(disk.find("source").get("name"))
+    handle.connect_tcp(host["name"], host["port"])
+    assert handle.is_read_only() == (disk.find("readonly") is not None) == bool(flags)
+    # Only an export with a session's token is safe to reconnect to, and it has no multi-conn.
+    assert flags or not handle.can_multi_conn()

@@ -66,10 +66,12 @@ Task<Result<ExportedImage>> read_image(Volume& volume, std::shared_ptr<ImageWrit
       if (next_offset == range_end) ++range;
       const uint64_t length = next_offset - offset;
       const uint64_t preceding_bytes = std::exchange(started_bytes, started_bytes + length);
-      const Result<Buffer> data = co_await read_contiguous(volume, offset, length);
+      const Buffer data = Buffer::allocate(length);
+      Result<void> result = co_await read_exactly(volume, offset, data.get_span());
       while (status && completed_bytes < preceding_bytes) co_await chunk_completed.wait();
       if (!status) break;
-      status = data ? co_await write_chunk(offset, *data) : std::unexpected(data.error());
+      if (result) result = co_await write_chunk(offset, data);
+      status = std::move(result);
       completed_bytes += length;
       chunk_completed.notify_all();
       if (status) progress(completed_bytes, total_bytes);
