@@ -14,7 +14,10 @@ One thread reads in order, and 32 chunks of 2 MiB are written at once, so a pipe
 | Require `--size` | The obvious command would fail. |
 | Spool it to a file | Needs the image's size in local space. |
 | Create a large volume, and shrink it at the end | A rebuild of the map takes the largest size that any disk records, so sizes must never fall. |
-| **Grow it after each 128 MiB** | Chosen. It costs 256 MiB of memory, and one commit and audit record for each step. |
+| **Grow it in steps of up to 128 MiB** | Chosen. It costs 256 MiB of memory, and one commit and audit record for each step. |
+
+With a constant step, no write started before 128 MiB were read: on `nearline` disks that image took 2.1 to 2.6 s, against 1.5 to 1.6 s from a file
+or with `--size`. The steps now double from 16 MiB.
 
 A repeated import purges the partial volume, where a repeated clone reuses it: the earlier image can be larger, and a new volume needs no zeroing.
 With `--size`, a short pipe is an error and not padded, because the end of input is all that a dead producer leaves.

@@ -55,8 +55,8 @@ def test_file_keeps_its_holes_in_both_directions(module_cluster, tmp_path):
 
 @pytest.mark.parametrize("flags, unit", [([], 512), (["--shared"], BLOCK_SIZE)])
 def test_pipe_without_a_size_grows_the_volume(module_cluster, flags, unit):
-    # One block in each of 140 MiB makes the volume grow with little data.
-    contents = b"".join(os.urandom(BLOCK_SIZE).ljust(2 * MIB, b"\0") for _ in range(70)) + b"end"
+    # One block in each chunk of 2 MiB makes the volume grow twice with little data.
+    contents = b"".join(os.urandom(BLOCK_SIZE).ljust(2 * MIB, b"\0") for _ in range(26)) + b"end"
     name = f"piped-{unit}"
     result = run_with_input(module_cluster, contents, "import", "-", name, *flags)
     assert result.returncode == 0, result.stderr

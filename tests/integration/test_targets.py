@@ -62,6 +62,11 @@ def get_owners(cluster):
     return {cluster.run_json("volume", "show", volume)["owner"] for volume in UNITS}
 
 
+def list_refused_volumes(cluster):
+    return {record["volume"] for record in cluster.run_json("audit")
+            if record["action"] == "take ownership" and record["error"]}
+
+
 def wait_for_writes(guest):
     def count_writes():
         return int(guest.run("wc -l </run/numbers"))
@@ -90,10 +95,8 @@ def test_initiators_continue_through_a_drain_and_a_failover(start_cluster, base_
 
         with ThreadPoolExecutor(2) as executor:
             first, second = executor.map(start_machine, range(2))
-        # The second machine is both the standby and the initiator.
-        for guest in first, second:
-            guest.run(f"systemctl start --no-block {' '.join(UNITS.values())}")
-            wait_until_serving(first)
+        # The second machine is both the initiator and the standby.
+        first.run(f"systemctl start {' '.join(UNITS.values())}")
         assert get_owners(cluster) == {"target-0@127.0.0.1"}
 
         second.run(f"modprobe nvme-tcp && ! {NVME_CONNECT} -q nqn.2027-01.org.example:other && "
@@ -107,9 +110,9 @@ def test_initiators_continue_through_a_drain_and_a_failover(start_cluster, base_
             run_iscsi_tests(second, "SCSI.ReadCapacity16,SCSI.Unmap.VPD,SCSI.Write16.DpoFua")
             wait_until(lambda: cluster.get_status()["cutovers_total"] > 0, "a cutover")
             wait_for_writes(second)
-        for unit in UNITS.values():
-            wait_until(lambda: second.get_unit_property(unit, "NRestarts") != "0",
-                       f"the refusal of {unit=}", GUEST_TIMEOUT, interval=1)
+        second.run(f"systemctl start --no-block {' '.join(UNITS.values())}")
+        wait_until(lambda: list_refused_volumes(cluster) == set(UNITS), "the standby's attempts",
+                   GUEST_TIMEOUT, interval=1)
         assert get_owners(cluster) == {"target-0@127.0.0.1"}
 
         with first.pause():

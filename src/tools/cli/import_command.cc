@@ -13,8 +13,10 @@ namespace {
 
 constexpr size_t kImportChunkSize = 2 * kMiB;
 constexpr size_t kConcurrentImportChunks = 32;
-/// Without a size, the volume grows once this many chunks wait. Each growth is a commit.
-constexpr size_t kChunksPerGrowth = 64;
+/// Without a size, the volume grows once this many chunks wait. Each growth is a commit, so the
+/// number doubles up to the maximum. The first step fills a stripe group.
+constexpr size_t kFirstGrowthChunks = 8;
+constexpr size_t kMaximumGrowthChunks = 64;
 constexpr std::string_view kImportCommand = "evac volume import ";
 
 struct ImportOptions {
@@ -57,10 +59,12 @@ class ImageImporter {
         progress_(make_progress_printer("Importing " + options.request.name)) {}
 
   Task<Result<VolumeRecord>> import_image() {
+    size_t growth_chunks = kFirstGrowthChunks;
     for (bool is_last = false; !is_last;) {
       is_last = EVAC_CO_TRY(co_await read_chunk());
       if (is_last) EVAC_CO_TRY(check_image_end());
-      if (image_size_ || is_last || unwritten_.size() >= kChunksPerGrowth) {
+      if (image_size_ || is_last || unwritten_.size() >= growth_chunks) {
+        growth_chunks = std::min(2 * growth_chunks, kMaximumGrowthChunks);
         EVAC_CO_TRY(co_await provide_size(
             options_.size_bytes.value_or(round_up_size(image_size_.value_or(offset_)))));
         for (Chunk& chunk : std::exchange(unwritten_, {})) {
@@ -68,7 +72,9 @@ class ImageImporter {
           writes_.spawn(write_chunk(std::move(chunk)));
         }
       }
-      const size_t limit = is_last ? 0 : image_size_ ? kConcurrentImportChunks : kChunksPerGrowth;
+      const size_t limit = is_last       ? 0
+                           : image_size_ ? kConcurrentImportChunks
+                                         : kMaximumGrowthChunks;
       while (status_ && writing_count_ > limit) co_await write_ended_.wait();
       EVAC_CO_TRY(status_);
       report_progress(is_last);
