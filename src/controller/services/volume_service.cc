@@ -123,12 +123,12 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
                       .size_bytes = request.size_bytes,
                       .is_shared = request.is_shared,
                       .creation_id = request.creation_id};
-  EVAC_TRY(choose_extent_size(state, request.extent_blocks, volume));
   volume.transfer = request.transfer;
   const FailureDomains& domains = controller_.fleet.get_domains();
   if (request.disk_class) EVAC_TRY(check_disk_class(domains, *request.disk_class));
   volume.settings.disk_class =
       request.disk_class ? request.disk_class : choose_default_class(domains);
+  EVAC_TRY(choose_extent_size(state, request.extent_blocks, volume));
   EVAC_TRY(choose_stripes(state, request.stripe_width, request.stripe_unit_blocks, volume));
   EVAC_TRY(enforce_quota(transaction, state, peer, volume, request.size_bytes));
   EVAC_TRY(validate_size(state, volume, request.size_bytes));
