@@ -16,8 +16,9 @@ bool is_permitted(std::string_view role, Method method) {
   const bool is_storage = role == kStorageRole;
   const bool is_controller = role == kControllerRole;
   switch (method) {
-    case Method::create_volume:
     case Method::grow_volume:
+      return is_operator || role == kProvisionerRole || role == kGatewayRole;
+    case Method::create_volume:
     case Method::delete_volume:
     case Method::create_snapshot:
       return is_operator || role == kProvisionerRole;
@@ -79,7 +80,6 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::begin_pull:
     case Method::finish_pull:
     case Method::report_mirror:
-    case Method::grow_volume:
       return is_operator || role == kGatewayRole;
     case Method::resolve_extent:
       return is_writer || is_controller;

@@ -105,13 +105,17 @@ def test_export_of_an_owned_volume_uses_a_snapshot(module_cluster):
     for offset in range(0, size, 2 * MIB):
         contents[offset:offset + 4096] = os.urandom(4096)
         handle.pwrite(contents[offset:offset + 4096], offset)
+    module_cluster.run("snapshot", "create", "owned/overdue", "--keep=1ms")
     with start_command(module_cluster, "export", "owned", "-") as process:
         first_byte = process.stdout.read(1)
+        # Only a hold keeps it, now that it is not the newest.
+        assert module_cluster.run_json("snapshot", "list", "owned")[0]["holds"]
         handle.pwrite(b"later", size - 2 * MIB)
         rest, errors = process.communicate(timeout=COMMAND_TIMEOUT)
     assert process.returncode == 0, errors
     assert first_byte + rest == contents
-    assert module_cluster.run_json("snapshot", "list", "owned") == []
+    snapshots = module_cluster.run_json("snapshot", "list", "owned")
+    assert [(row["name"], row["holds"]) for row in snapshots] == [("overdue", [])]
 
     module_cluster.run("snapshot", "create", "owned/kept")
     handle.pwrite(b"last!", size - 2 * MIB)

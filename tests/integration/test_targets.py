@@ -34,8 +34,9 @@ done; touch /run/done
 
 def make_link_arguments(base_port, index):
     """Returns the options for eth1, whose frames go to the other guest in UDP datagrams."""
+    local_port, peer_port = base_port + index, base_port + 1 - index
     return ["-nic", f"socket,model=virtio-net-pci,mac=52:54:00:00:00:0{index + 1},"
-                    f"localaddr=127.0.0.1:{base_port + index},udp=127.0.0.1:{base_port + 1 - index}"]
+                    f"localaddr=127.0.0.1:{local_port},udp=127.0.0.1:{peer_port}"]
 
 
 def prepare_machine(guest, cluster, index):

@@ -32,7 +32,7 @@ struct ExportedImage {
 /// null.
 Task<Result<ExportedImage>> read_image(Volume& volume, std::shared_ptr<ImageWriter> writer,
                                        TransferProgress progress) {
-  const ChangedRanges ranges = EVAC_CO_TRY(co_await list_changed_ranges(volume, ""));
+  const ChangedRanges ranges = EVAC_CO_TRY(co_await list_changed_ranges(volume));
   const uint64_t total_bytes = count_data_bytes(ranges);
   ExportedImage image{volume.get_size()};
   auto range = ranges.begin();
@@ -145,29 +145,56 @@ Result<ExportedImage> export_snapshot(ClusterSession& session, const FoundSnapsh
   return image;
 }
 
+/// The newest snapshot does not expire, and would lose that protection to the export's.
+Result<std::optional<HoldSnapshotsRequest>> hold_newest_snapshot(ClusterSession& session,
+                                                                 const std::string& name,
+                                                                 const std::string& hold) {
+  const VolumeRecord volume =
+      EVAC_TRY(session.call_controller(ListSnapshotsRequest{name})).volumes.at(0);
+  for (const SnapshotRecord& snapshot : std::views::reverse(volume.snapshots.records)) {
+    if (get_snapshot_state(volume, snapshot) != SnapshotState::ready) continue;
+    if (!snapshot.expiry_time) break;
+    const HoldSnapshotsRequest request{{{volume.id, snapshot.uuid}}, hold};
+    EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
+    return request;
+  }
+  return std::nullopt;
+}
+
 Result<ExportedImage> export_through_snapshot(ClusterSession& session, const VolumeRecord& volume,
                                               const std::shared_ptr<ImageWriter>& writer) {
   const Uuid id = get_random().draw_uuid();
   const SnapshotPath path{
-      volume.name, make_unused_snapshot_name(fmt::format("export-{:04x}", id.low & UINT16_MAX),
+      volume.name, make_timed_name(fmt::format("export-{:04x}", id.low & UINT16_MAX),
                                              get_wall_time())};
-  if (const auto created = request_creation(
-          session,
-          {path.volume_name, path.snapshot_name, id, {.keep_duration = kExportSnapshotLifetime}});
-      !created) {
-    return make_error(created.error().code,
+  const auto make_refusal = [&](const Error& cause) {
+    return make_error(cause.code,
                       "volume '{}' is being written, and its snapshot has failed; stop its writer, "
                       "or export an existing snapshot: {}",
-                      volume.name, created.error().message);
-  }
-  const Result<FoundSnapshot> found = fetch_snapshot(session, path);
+                      volume.name, cause.message);
+  };
+  auto hold = hold_newest_snapshot(session, volume.name, path.snapshot_name);
+  if (!hold) return make_refusal(hold.error());
+  const auto created = request_creation(
+      session,
+      {path.volume_name, path.snapshot_name, id, {.keep_duration = kExportSnapshotLifetime}});
+  const Result<FoundSnapshot> found =
+      created ? fetch_snapshot(session, path) : make_refusal(created.error());
   Result<ExportedImage> image =
       found ? export_snapshot(session, *found, writer) : std::unexpected(found.error());
-  if (const auto deleted =
-          session.call_controller(DeleteSnapshotsRequest{{{volume.id, id}}}, kVolumeChangeTimeout);
-      !deleted) {
-    print_diagnostic("evac: warning: cannot delete snapshot {}/{}: {}\n", path.volume_name,
-                     path.snapshot_name, deleted.error().message);
+  Result<EmptyResponse> cleanup;
+  if (created || is_transient(created.error().code)) {
+    cleanup =
+        session.call_controller(DeleteSnapshotsRequest{{{volume.id, id}}}, kVolumeChangeTimeout);
+  }
+  if (cleanup && *hold) {
+    (*hold)->is_release = true;
+    cleanup = session.call_controller(**hold, kVolumeChangeTimeout);
+  }
+  if (!cleanup) {
+    print_diagnostic(
+        "evac: warning: volume '{}' can still have a snapshot and a hold named {}: {}\n",
+        volume.name, path.snapshot_name, cleanup.error().message);
   }
   return image;
 }
