@@ -165,8 +165,8 @@ Result<ExportedImage> export_through_snapshot(ClusterSession& session, const Vol
                                               const std::shared_ptr<ImageWriter>& writer) {
   const Uuid id = get_random().draw_uuid();
   const SnapshotPath path{
-      volume.name, make_timed_name(fmt::format("export-{:04x}", id.low & UINT16_MAX),
-                                             get_wall_time())};
+      volume.name,
+      make_timed_name(fmt::format("export-{:04x}", id.low & UINT16_MAX), get_wall_time())};
   const auto make_refusal = [&](const Error& cause) {
     return make_error(cause.code,
                       "volume '{}' is being written, and its snapshot has failed; stop its writer, "
