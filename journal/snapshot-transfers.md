@@ -39,6 +39,17 @@ The cost is that every gateway polls every source.
 
 All volumes of a group get their snapshot in one commit. A forced promotion therefore needs no search for a complete set.
 
+## Two losses that an independent test found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `mirror promote` without `--force` exited 0 with older contents than its demoted source: after a deletion of the final snapshot, after a demotion of a group's volumes one by one, and from a demoted secondary with a `diverged` snapshot. | The source recorded only that it had a final snapshot, and the pull took the newest one. | Every volume that is not a primary names the snapshot that has its contents. That one is pulled and cannot be deleted. |
+| `volume revert` destroyed its own source and stayed partial. | That was the newest snapshot and past its expiry, so `before-revert` let it expire. | A hold precedes `before-revert`, and the source of a transfer cannot be deleted. |
+
+`test_mirroring.py` and `test_backup.py` have both. A revert to a snapshot with an expiry costs two more commits.
+
+## Yielding to clients
+
 ## Not built
 
 - An interrupted first pull, clone or restore copies everything again. Resuming needs a durable position, or checksums of the target's blocks.

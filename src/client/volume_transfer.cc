@@ -149,8 +149,13 @@ Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
   co_return co_await copy_ranges(source, *target.volume, ranges, progress);
 }
 
-Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target) {
+Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target,
+                                   Result<void> copy_result) {
   co_await target.volume->close();
+  if (!copy_result) {
+    co_return make_error(copy_result.error().code, "{}; volume '{}' stays partial",
+                         copy_result.error().message, target.record.name);
+  }
   const FinishTransferRequest request{target.record.id, target.record.transfer->token};
   EVAC_CO_TRY(co_await client.get_controllers().call(request, kTransferRequestTimeout));
   co_return {};
@@ -168,15 +173,16 @@ Task<Result<void>> revert_to_snapshot(
         EVAC_CO_TRY(co_await begin_transfer(client, volume, {.source = uuid, .command = command}));
     transfers.emplace_back(std::move(source), std::move(target));
   }
+  Result<void> result;
   for (const auto& [source, target] : transfers) {
     const TransferProgress progress = make_progress ? make_progress(target.record.name) : nullptr;
-    EVAC_CO_TRY(co_await copy_changes(client, *source, {}, target, target.record.transfer->source,
-                                      progress));
+    result = co_await copy_changes(client, *source, {}, target, target.record.transfer->source,
+                                   progress);
+    if (!result) break;
   }
-  for (const auto& [source, target] : transfers) {
-    EVAC_CO_TRY(co_await finish_transfer(client, target));
-  }
-  co_return {};
+  for (const auto& [source, target] : transfers)
+    result = co_await finish_transfer(client, target, result);
+  co_return result;
 }
 
 }  // namespace evac

@@ -47,8 +47,10 @@ Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
 Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
                                 const ChangedRanges& source_changes, const TransferTarget& target,
                                 Uuid base, const TransferProgress& progress = {});
-/// Closes the handle, and makes the volume complete.
-Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target);
+/// Closes the handle, and makes the volume complete. If the copy has failed, it returns that
+/// `copy_result`, and the volume stays partial, without an owner.
+Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target,
+                                   Result<void> copy_result = {});
 
 /// Returns `volumes` to their snapshots named `snapshot_name`. All are partial before the first one
 /// changes. `make_progress` receives the name of each, and can be empty.

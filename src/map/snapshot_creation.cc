@@ -37,7 +37,9 @@ void complete_creation(VolumeRecord& volume, size_t member_index, RetentionTime 
                       .expiry_time = add_duration(creation.options.keep_duration),
                       .lock_end_time = add_duration(creation.options.lock_duration),
                       .fenced_writer = creation.fenced_writer});
-  volume.mirror.has_final_snapshot = volume.mirror.role == MirrorRole::demoted;
+  if (volume.mirror.role == MirrorRole::demoted && volume.mirror.last_snapshot == Uuid()) {
+    volume.mirror.last_snapshot = volume.snapshots.records.back().uuid;
+  }
   for (SnapshotPolicy& policy : volume.snapshots.policies) {
     if (policy.name != creation.policy) continue;
     policy.last_success_time = now.wall_time;

@@ -163,10 +163,11 @@ struct MirrorState {
   std::string target;
   /// Of a secondary: the path of the source's client configuration.
   std::string source;
-  /// The snapshot of the latest complete pull, which all volumes of `target` have, or zero.
+  /// Of a secondary: compute_volume_uuid of its source.
+  Uuid source_uuid;
+  /// The snapshot that has the contents of a volume that is not a primary: that of the latest
+  /// complete pull, or the final one of a demotion. Zero until there is one.
   Uuid last_snapshot;
-  /// Of a demoted volume: its newest snapshot has all of its writes.
-  bool has_final_snapshot = false;
   MirrorProgress progress;
 };
 

@@ -124,11 +124,11 @@ Result<void> mark_snapshot_deleting(VolumeRecord& volume, Uuid uuid, Duration cl
   const SnapshotRecord* snapshot = find_snapshot(volume, uuid);
   if (snapshot == nullptr) return {};
   EVAC_TRY(check_deletable(volume, *snapshot, cluster_time));
-  if (is_mirror_base(volume, uuid)) {
-    return make_error(
-        ErrorCode::conflict,
-        "snapshot '{}/{}' is the last one of its mirror, to which a promotion returns", volume.name,
-        snapshot->name);
+  if (is_required_snapshot(volume, uuid)) {
+    return make_error(ErrorCode::conflict, "snapshot '{}/{}' is {}", volume.name, snapshot->name,
+                      volume.mirror.role == MirrorRole::primary
+                          ? "the one to which the partial volume is being reverted"
+                          : "the last one of its mirror, which a promotion needs");
   }
   for (Boundary& boundary : volume.layers.boundaries) {
     if (boundary.limit == snapshot->limit) boundary.state = SnapshotState::deleting;

@@ -39,9 +39,11 @@ VolumeRecord omit_snapshot_details(const VolumeRecord& volume);
 
 /// True while `snapshot` is locked or held.
 bool is_protected(const SnapshotRecord& snapshot, Duration cluster_time);
-/// True for the snapshot to which a promotion of `volume` would return. It cannot be deleted.
-inline bool is_mirror_base(const VolumeRecord& volume, Uuid uuid) {
-  return volume.mirror.role != MirrorRole::primary && uuid == volume.mirror.last_snapshot;
+/// True for the snapshot to which a promotion of `volume` would return, and for the one to which it
+/// is being reverted. It cannot be deleted.
+inline bool is_required_snapshot(const VolumeRecord& volume, Uuid uuid) {
+  return (volume.mirror.role != MirrorRole::primary && uuid == volume.mirror.last_snapshot) ||
+         (volume.transfer && uuid == volume.transfer->source);
 }
 /// Fails with the cause while `snapshot` is protected.
 Result<void> check_deletable(const VolumeRecord& volume, const SnapshotRecord& snapshot,

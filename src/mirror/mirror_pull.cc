@@ -48,7 +48,7 @@ class MirrorPull {
   }
 
   Task<Result<void>> run() {
-    const std::optional<SnapshotSet> newest = find_newest_set(remote_.volumes);
+    const std::optional<SnapshotSet> newest = find_current_set(remote_.volumes);
     const auto is_current = [](const VolumeRecord& copy, const SnapshotRecord& snapshot) {
       return !copy.transfer && copy.mirror.last_snapshot == snapshot.uuid;
     };

@@ -9,11 +9,11 @@ namespace evac {
 /// One snapshot for each of several volumes, in their order, that shows one instant.
 using SnapshotSet = std::vector<SnapshotRecord>;
 
-/// Returns the newest set that is ready on all of `volumes`, and for which `is_accepted` holds.
-std::optional<SnapshotSet> find_newest_set(
-    std::span<const VolumeRecord> volumes,
-    const std::function<bool(const SnapshotSet&)>& is_accepted = nullptr);
-/// Returns the newest set of `sources` that is also ready on `copies`, which have the same order.
+/// Returns the set that secondaries of `sources` are to have. For primaries it is the newest one.
+/// The contents of other volumes can be those of an earlier snapshot.
+std::optional<SnapshotSet> find_current_set(std::span<const VolumeRecord> sources);
+/// Returns the newest set of `sources` that is also ready on `copies`, which have the same order,
+/// and is not later than their current set.
 std::optional<SnapshotSet> find_common_set(std::span<const VolumeRecord> sources,
                                            std::span<const VolumeRecord> copies);
 
@@ -25,7 +25,7 @@ class MirrorSource {
   MirrorSource(std::string path, const ClientConfig& config);
 
   VolumeClient& get_client() { return client_; }
-  /// Lists the volumes of `target`. Unless `copies` is empty, they must have the same names.
+  /// Lists the volumes of `target`. Unless `copies` is empty, they must be the sources of those.
   Task<Result<ListSnapshotsRequest::Response>> fetch_volumes(std::string target,
                                                              std::span<const VolumeRecord> copies);
 

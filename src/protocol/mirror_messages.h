@@ -21,6 +21,8 @@ struct SetMirrorRoleRequest {
   std::string source;
   /// For a primary: the request fails unless these are the last snapshots.
   std::vector<SnapshotReference> last_snapshots;
+  /// For a secondary: the MirrorState::source_uuid of each volume.
+  std::vector<SnapshotReference> source_uuids;
 };
 
 /// A BeginTransferRequest for a secondary. ErrorCode::conflict while another gateway pulls.

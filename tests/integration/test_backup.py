@@ -204,3 +204,24 @@ def test_reader_certificate_backs_up_with_two_holds_of_its_own_name(start_cluste
     assert "already holds 2" in get_error(reader, "snapshot", "hold", "scans/s1", "vault")
     reader.run("snapshot", "release", "scans/s0", "vault")
     assert [row["holds"] for row in reader.run_json("snapshot", "list")] == [[], [], ["vault"]]
+
+
+def test_revert_keeps_its_expired_snapshot_until_it_is_complete(cluster):
+    contents = create_filled_volume(cluster, "scans", 16 * MIB)
+    cluster.run("snapshot", "create", "scans/good", "--keep", "1ms")
+    change_volume(cluster, "scans", contents, list(range(0, 256, 2)))
+    interrupt_transfer(cluster, "scans", "volume", "revert", "scans", "good")
+    cluster.run("snapshot", "release", "scans/good", "revert")
+    assert "being reverted" in get_error(cluster, "snapshot", "delete", "scans/good")
+    cluster.run("volume", "revert", "scans", "good")
+    assert_contents(cluster.connect("scans"), contents)
+    wait_until(lambda: "good" not in list_snapshot_names(cluster, "scans"), "its expiry")
+
+
+def test_repeated_backup_replaces_one_whose_base_is_damaged(module_cluster, tmp_path):
+    cluster, directory = module_cluster, tmp_path / "backups"
+    create_history(cluster, "repeated")
+    paths = [back_up(cluster, f"repeated/s{index}", directory)["path"] for index in (0, 1)]
+    flip_last_byte(Path(paths[0]))
+    assert back_up(cluster, "repeated/s1", directory)["base_uuid"] is None
+    cluster.run("backup", "verify", paths[1])

@@ -136,3 +136,47 @@ def test_unreachable_source_is_reported(start_cluster, tmp_path):
     assert status["state"] == "failing" and str(first.path) in status["last_error"]
     first.start_all()
     wait_until(lambda: get_mirror(second, "scans")["state"] == "idle", "the end of the failure")
+
+
+def test_planned_promotion_has_the_contents_of_the_source_whatever_its_newest_snapshot(
+    start_cluster
+):
+    first, second = start_cluster(**SMALL_CLUSTER), start_cluster(**SMALL_CLUSTER)
+    contents = create_filled_volume(first, "data", MIB)
+    first.create_volume("log", MIB)
+    first.run("group", "create", "db", "data", "log")
+    first.run("snapshot", "create", "db/common")
+    second.run("mirror", "start", "db", "--from", first.path)
+    wait_for_pull(second, "db", "common")
+    contents = change_volume(first, "data", contents, [1])
+    final = first.run_json("mirror", "demote", "data")["snapshot"]
+    first.run("mirror", "demote", "log")
+    assert "last one" in get_error(first, "snapshot", "delete", f"data/{final}")
+    second.run("mirror", "promote", "db")
+    assert_contents(second.connect("data"), contents)
+
+    contents = create_filled_volume(first, "scans", MIB)
+    first.run("snapshot", "create", "scans/common")
+    second.run("mirror", "start", "scans", "--from", first.path)
+    wait_for_pull(second, "scans", "common")
+    second.run("mirror", "promote", "scans", "--force")
+    change_volume(first, "scans", contents, [1])
+    first.run("mirror", "demote", "scans")
+    assert first.run_json("mirror", "start", "scans", "--from", second.path)["diverged_snapshot"]
+    for cluster in (first, second):
+        cluster.run("mirror", "demote", "scans")
+    second.run("mirror", "start", "scans", "--from", first.path)
+    second.run("mirror", "promote", "scans")
+    assert_contents(second.connect("scans"), contents)
+
+
+def test_secondary_follows_no_other_volume_of_its_name(start_cluster):
+    first, second = start_cluster(**SMALL_CLUSTER), start_cluster(**SMALL_CLUSTER)
+    first.create_volume("scans", MIB)
+    second.run("mirror", "start", "scans", "--from", first.path)
+    first.run("volume", "delete", "scans")
+    first.create_volume("scans", MIB)
+    first.run("snapshot", "create", "scans/other")
+    wait_until(lambda: "other volumes" in str(get_mirror(second, "scans")["last_error"]),
+               "an error")
+    assert list_snapshot_names(second, "scans") == []

@@ -16,16 +16,14 @@ namespace {
 constexpr Duration kPullTakeoverTimeout = 10s;
 constexpr size_t kMaximumMirrorTextLength = 1024;
 
-Uuid find_referenced_snapshot(const SetMirrorRoleRequest& request, VolumeId id) {
-  const auto found = std::ranges::find(request.last_snapshots, id, &SnapshotReference::volume);
-  return found != request.last_snapshots.end() ? found->uuid : Uuid();
+Uuid find_referenced_uuid(const std::vector<SnapshotReference>& references, VolumeId id) {
+  const auto found = std::ranges::find(references, id, &SnapshotReference::volume);
+  return found != references.end() ? found->uuid : Uuid();
 }
 
 Result<void> demote_volume(VolumeRecord& volume, const SetMirrorRoleRequest& request) {
   EVAC_TRY(check_snapshot_support(volume, {.allows_thin = true}));
   if (volume.mirror.role == MirrorRole::secondary) {
-    // Nothing has written to it since that snapshot.
-    volume.mirror.has_final_snapshot = volume.mirror.last_snapshot != Uuid();
     volume.mirror.progress = {};
   } else {
     EVAC_TRY(check_complete(volume));
@@ -41,10 +39,12 @@ Result<void> make_secondary(VolumeRecord& volume, const SetMirrorRoleRequest& re
     return make_error(ErrorCode::conflict, "volume '{}' is not demoted; see `evac mirror demote`",
                       volume.name);
   }
-  const Uuid last_snapshot = find_referenced_snapshot(request, volume.id);
+  const Uuid last_snapshot = find_referenced_uuid(request.last_snapshots, volume.id);
   if (last_snapshot != Uuid()) EVAC_TRY(find_ready_snapshot(volume, last_snapshot));
-  volume.mirror = {
-      .target = request.target, .source = request.source, .last_snapshot = last_snapshot};
+  volume.mirror = {.target = request.target,
+                   .source = request.source,
+                   .source_uuid = find_referenced_uuid(request.source_uuids, volume.id),
+                   .last_snapshot = last_snapshot};
   // Its contents can differ from `last_snapshot` until the first pull.
   volume.transfer = {.command = fmt::format("evac mirror promote {} --force", request.target)};
   abandon_snapshot_creation(volume);
@@ -53,7 +53,7 @@ Result<void> make_secondary(VolumeRecord& volume, const SetMirrorRoleRequest& re
 
 Result<void> promote_volume(VolumeRecord& volume, const SetMirrorRoleRequest& request) {
   if (volume.transfer ||
-      volume.mirror.last_snapshot != find_referenced_snapshot(request, volume.id)) {
+      volume.mirror.last_snapshot != find_referenced_uuid(request.last_snapshots, volume.id)) {
     return make_error(ErrorCode::conflict,
                       "a transfer to volume '{}' has started meanwhile; repeat the command",
                       volume.name);

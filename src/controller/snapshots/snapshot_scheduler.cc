@@ -28,7 +28,7 @@ bool has_expired_snapshot(const VolumeRecord& volume, Duration cluster_time) {
   const std::vector<SnapshotRecord>& records = volume.snapshots.records;
   return std::any_of(records.begin(), records.end() - 1, [&](const SnapshotRecord& snapshot) {
     return snapshot.expiry_time && snapshot.expiry_time->cluster_time <= cluster_time &&
-           !is_protected(snapshot, cluster_time) && !is_mirror_base(volume, snapshot.uuid);
+           !is_protected(snapshot, cluster_time) && !is_required_snapshot(volume, snapshot.uuid);
   });
 }
 

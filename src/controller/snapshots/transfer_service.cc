@@ -64,6 +64,10 @@ Task<Result<VolumeRecord>> commit_transfer_start(
           EVAC_TRY(check_transfer_target(volume, request));
           end_transfer_sessions(volume, state.get_revision());
           volume.transfer = request.transfer;
+          if (volume.mirror.role == MirrorRole::demoted) {
+            volume.mirror.last_snapshot =
+                EVAC_TRY(find_ready_snapshot(volume, request.transfer.source)).uuid;
+          }
         }
         return std::vector{volume};
       }));

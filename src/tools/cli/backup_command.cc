@@ -43,11 +43,12 @@ std::optional<SnapshotRecord> choose_backup_base(const FoundSnapshot& found,
   return std::nullopt;
 }
 
-/// Returns the manifest of the backup at `path`, if that file is intact and its chain complete.
+/// Returns the manifest of the backup at `path`, if its whole chain is intact.
 Task<std::optional<BackupManifest>> find_intact_backup(std::filesystem::path path) {
   const Result<std::vector<BackupFile>> chain = load_backup_chain(std::move(path));
   if (!chain) co_return std::nullopt;
-  const BackupVerification verification = co_await verify_backup_files(std::span(*chain).first(1));
+  const BackupVerification verification =
+      co_await verify_backup_files(*chain, make_progress_printer("Verifying"));
   co_return verification.errors.empty() ? std::optional(chain->front().manifest) : std::nullopt;
 }
 
@@ -77,7 +78,9 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
     if (existing) {
       base_uuid = existing->base_uuid;
     } else {
-      if (base && !options.is_full) base_uuid = base->uuid;
+      // The damage of an existing backup can be in its base.
+      if (base && !options.is_full && !std::filesystem::exists(path, ignored_error))
+        base_uuid = base->uuid;
       const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await open_snapshot(client, found));
       ChangedRanges ranges =
           EVAC_CO_TRY(co_await list_changed_ranges(*source, base_uuid.value_or(Uuid())));
@@ -171,13 +174,10 @@ Result<void> restore_backup(Invocation& invocation, ClusterSession& session,
     const TransferTarget target = EVAC_CO_TRY(co_await begin_creating_transfer(
         client, {.name = options.new_name, .size_bytes = manifest.size_bytes}, transfer));
     restored = target.record;
-    Result<void> result = co_await restore_backup_chain(
-        chain, *target.volume, make_progress_printer("Restoring " + options.new_name));
-    if (result) co_return co_await finish_transfer(client, target);
-    // Without an owner, the partial volume can be deleted.
-    co_await target.volume->close();
-    result.error().message += fmt::format("; volume '{}' stays partial", options.new_name);
-    co_return result;
+    co_return co_await finish_transfer(
+        client, target,
+        co_await restore_backup_chain(chain, *target.volume,
+                                      make_progress_printer("Restoring " + options.new_name)));
   }));
   print_result(invocation, convert_to_json(restored),
                fmt::format("Restored {}/{} as volume {}", manifest.volume, manifest.snapshot,

@@ -109,6 +109,9 @@ Result<void> start_mirror(Invocation& invocation, ClusterSession& session, Mirro
   EVAC_TRY(create_missing_volumes(session, options, remote));
   const std::vector<VolumeRecord> volumes =
       EVAC_TRY(session.call_controller(ListSnapshotsRequest{options.name})).volumes;
+  if (volumes.size() != remote.volumes.size()) {
+    return make_error(ErrorCode::conflict, "'{}' has other volumes in the source", options.name);
+  }
   const std::optional<SnapshotSet> common = find_common_set(remote.volumes, volumes);
   std::string diverged_name;
   if (!options.discards_changes) {
@@ -118,10 +121,19 @@ Result<void> start_mirror(Invocation& invocation, ClusterSession& session, Mirro
     }
   }
   SetMirrorRoleRequest request{options.name, MirrorRole::secondary, options.source};
-  for (size_t index = 0; common && index < volumes.size(); ++index) {
-    request.last_snapshots.push_back({volumes[index].id, (*common)[index].uuid});
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    const VolumeId id = volumes[index].id;
+    if (common) request.last_snapshots.push_back({id, (*common)[index].uuid});
+    request.source_uuids.push_back(
+        {id, compute_volume_uuid(remote.cluster_id, remote.volumes[index])});
   }
   EVAC_TRY(session.call_controller(request));
+  // The source has kept this hold since its forced promotion.
+  for (const VolumeRecord& volume : volumes) {
+    SnapshotHolder holder(session.get_controllers(), volume,
+                          make_mirror_hold({}, remote.cluster_id));
+    EVAC_TRY(session.get_loop().run(holder.release_all()));
+  }
   print_result(
       invocation,
       {{"name", options.name},
@@ -146,7 +158,8 @@ Result<void> print_mirror_status(Invocation& invocation, ClusterSession& session
     const bool is_secondary = mirror.role == MirrorRole::secondary;
     const SnapshotRecord* last = find_snapshot(volume, mirror.last_snapshot);
     const SnapshotSet own_snapshots = list_ready_snapshots(volume);
-    if (!is_secondary) last = own_snapshots.empty() ? nullptr : &own_snapshots.back();
+    if (mirror.role == MirrorRole::primary)
+      last = own_snapshots.empty() ? nullptr : &own_snapshots.back();
     const Duration lag =
         last != nullptr ? std::max<Duration>(listing.now.wall_time - last->creation_time, 0s) : 0s;
     const char* state = !mirror.progress.last_error.empty()  ? "failing"
@@ -171,7 +184,7 @@ Result<void> print_mirror_status(Invocation& invocation, ClusterSession& session
 }
 
 bool has_final_snapshot(const VolumeRecord& volume) {
-  return volume.mirror.role == MirrorRole::demoted && volume.mirror.has_final_snapshot;
+  return volume.mirror.role == MirrorRole::demoted && volume.mirror.last_snapshot != Uuid();
 }
 
 Result<void> demote_mirror(Invocation& invocation, ClusterSession& session,
@@ -192,7 +205,7 @@ Result<void> demote_mirror(Invocation& invocation, ClusterSession& session,
 /// Waits until the gateways have pulled the final snapshots of `remote`, and returns the volumes.
 Result<SnapshotListing> wait_for_final_pull(ClusterSession& session, const std::string& target,
                                             const SnapshotListing& remote) {
-  const std::optional<SnapshotSet> final_set = find_newest_set(remote.volumes);
+  const std::optional<SnapshotSet> final_set = find_current_set(remote.volumes);
   if (!final_set || !std::ranges::all_of(remote.volumes, has_final_snapshot)) {
     return make_error(ErrorCode::conflict,
                       "the source of '{0}' can still be written; run `evac mirror demote {0}` on "
@@ -294,7 +307,6 @@ Result<void> promote_mirror(Invocation& invocation, ClusterSession& session,
   }
   const VolumeRecord& first = local.volumes.front();
   const SnapshotRecord* last = find_snapshot(first, first.mirror.last_snapshot);
-  if (last == nullptr && !first.snapshots.records.empty()) last = &first.snapshots.records.back();
   print_result(
       invocation,
       {{"snapshot", last != nullptr ? Json(last->name) : Json()},

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "client/snapshot_holder.h"
 #include "map/ownership.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/snapshot_lookup.h"
@@ -47,6 +48,14 @@ Result<void> revert_volumes(Invocation& invocation, ClusterSession& session,
     if (!volume.transfer) EVAC_TRY(check_no_owner(volume, "run `evac volume fence`"));
     names.push_back(volume.name);
   }
+  // A later snapshot lets the newest one expire. Once a volume is partial, it needs no hold.
+  std::vector<SnapshotHolder> holders;
+  for (const VolumeRecord& volume : volumes) {
+    SnapshotHolder& holder = holders.emplace_back(session.get_controllers(), volume, "revert");
+    const SnapshotRecord snapshot = *find_ready_snapshot(volume, options.snapshot_name);
+    if (snapshot.expiry_time)
+      EVAC_TRY(session.get_loop().run(holder.hold_only(snapshot.uuid, snapshot.uuid)));
+  }
   const std::string kept_name =
       options.discards_changes ? ""
                                : EVAC_TRY(keep_present_contents(session, options.name, volumes));
@@ -57,6 +66,7 @@ Result<void> revert_volumes(Invocation& invocation, ClusterSession& session,
         client, volumes, options.snapshot_name, command,
         [](const std::string& name) { return make_progress_printer("Reverting " + name); });
   }));
+  for (SnapshotHolder& holder : holders) EVAC_TRY(session.get_loop().run(holder.release_all()));
   print_result(invocation,
                {{"volumes", names},
                 {"snapshot", options.snapshot_name},
@@ -72,6 +82,8 @@ Result<void> clone_snapshot(Invocation& invocation, ClusterSession& session,
   const VolumeTransfer transfer{
       .source = found.snapshot.uuid,
       .command = fmt::format("evac volume clone {} {}", found.get_path(), options.name)};
+  SnapshotHolder holder(session.get_controllers(), found.volume,
+                        ("clone-" + options.name).substr(0, kMaximumSnapshotNameLength));
   VolumeRecord clone;
   EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await open_snapshot(client, found));
@@ -79,9 +91,13 @@ Result<void> clone_snapshot(Invocation& invocation, ClusterSession& session,
     const TransferTarget target = EVAC_CO_TRY(co_await begin_creating_transfer(
         client, {.name = options.name, .size_bytes = source->get_size()}, transfer));
     clone = target.record;
-    EVAC_CO_TRY(co_await copy_ranges(*source, *target.volume, ranges,
-                                     make_progress_printer("Cloning to " + options.name)));
-    co_return co_await finish_transfer(client, target);
+    const Uuid uuid = found.snapshot.uuid;
+    if (found.snapshot.expiry_time) EVAC_CO_TRY(co_await holder.hold_only(uuid, uuid));
+    EVAC_CO_TRY(co_await finish_transfer(
+        client, target,
+        co_await copy_ranges(*source, *target.volume, ranges,
+                             make_progress_printer("Cloning to " + options.name))));
+    co_return co_await holder.release_all();
   }));
   print_result(invocation, convert_to_json(clone),
                fmt::format("Cloned {} to volume {}", found.get_path(), clone.name));
