@@ -1,5 +1,6 @@
 #include "client/volume_transfer.h"
 
+#include "client/paced_writer.h"
 #include "map/snapshots.h"
 #include "protocol/client_messages.h"
 #include "protocol/snapshot_messages.h"
@@ -15,7 +16,8 @@ constexpr Duration kTransferRequestTimeout = 60s;
 constexpr Duration kSettlingTimeout = 10min;
 constexpr Duration kSettlingPollInterval = 200ms;
 
-Task<Result<void>> copy_chunk(Volume& source, Volume& target, ChangedRange chunk) {
+Task<Result<void>> copy_chunk(Volume& source, Volume& target, PacedWriter& writer,
+                              ChangedRange chunk) {
   if (chunk.is_zero) co_return co_await target.write_zeroes(chunk.offset, chunk.length);
   const Buffer data = Buffer::allocate(chunk.length);
   EVAC_CO_TRY(co_await read_exactly(source, chunk.offset, data.get_span()));
@@ -23,7 +25,7 @@ Task<Result<void>> copy_chunk(Volume& source, Volume& target, ChangedRange chunk
   co_return co_await run_concurrently(runs.size(), runs.size(), [&](size_t index) {
     const auto& [offset, length, is_zero] = runs[index];
     return is_zero ? target.write_zeroes(chunk.offset + offset, length)
-                   : target.write(chunk.offset + offset, data.slice(offset, length));
+                   : writer.write(chunk.offset + offset, data.slice(offset, length));
   });
 }
 
@@ -79,6 +81,7 @@ Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRang
                                const TransferProgress& progress) {
   const uint64_t total_bytes = count_data_bytes(ranges);
   uint64_t copied_bytes = 0;
+  PacedWriter writer(target);
   auto range = ranges.begin();
   uint64_t offset = 0;
   const auto copy_chunks = [&](size_t) -> Task<Result<void>> {
@@ -89,7 +92,7 @@ Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRang
       offset = std::min(range_end, (start / chunk_size + 1) * chunk_size);
       const ChangedRange chunk{start, offset - start, range->is_zero};
       if (offset == range_end) ++range;
-      if (const Result<void> result = co_await copy_chunk(source, target, chunk); !result) {
+      if (const Result<void> result = co_await copy_chunk(source, target, writer, chunk); !result) {
         range = ranges.end();
         co_return result;
       }

@@ -51,6 +51,13 @@ Task<Result<void>> acquire_and_read(IoStream& stream, uint64_t offset, Buffer de
   co_return co_await stream.read(offset, std::move(destination));
 }
 
+/// The snapshots of a volume share a queue of their own, so that a backup delays no read of the
+/// volume itself more than those of other volumes.
+VolumeId get_queue_id(const VersionKey& key) {
+  const VolumeId volume = key.block.extent.volume;
+  return key.limit == kHeadLimit ? volume : VolumeId{~std::to_underlying(volume)};
+}
+
 }  // namespace
 
 std::optional<Block> BlockReader::parse_slot(VersionKey key, IndexEntry entry,
@@ -76,7 +83,7 @@ Task<Result<Block>> BlockReader::read_block(VersionKey key, IoPriority priority,
                          "block index={} is not below maximum_extent_blocks={}", key.block.index,
                          kMaximumExtentBlocks);
   }
-  IoStream stream(scheduler_, priority, IoKind::read, key.block.extent.volume);
+  IoStream stream(scheduler_, priority, IoKind::read, get_queue_id(key));
   const auto report_start = [&] {
     if (on_start) std::exchange(on_start, {})();
   };
@@ -320,7 +327,7 @@ BlockReader::Chunk BlockReader::plan_chunk(std::span<const Target> targets,
 
 Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority,
                                      IoKind kind, std::function<void()> on_start) {
-  IoStream stream(scheduler_, priority, kind, targets[0].key.block.extent.volume);
+  IoStream stream(scheduler_, priority, kind, get_queue_id(targets[0].key));
   // A client's blocks can wait in a connection, where each would pin a whole slab.
   BatchAllocator allocator(priority == IoPriority::client ? 0 : targets.size() * kSlotSize);
   for (bool has_waited = false; !metadata_.get_journal().has_failed();) {

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/file_descriptor.h"
+#include "client/paced_writer.h"
 #include "nbd/export_name.h"
 #include "runtime/worker_pool.h"
 
@@ -152,6 +153,7 @@ Task<BackupVerification> verify_backup_files(std::span<const BackupFile> files,
 Task<Result<void>> restore_backup_chain(std::span<const BackupFile> chain, Volume& target,
                                         TransferProgress progress) {
   ChunkScanner scanner(chain, std::move(progress));
+  PacedWriter writer(target);
   // A block has its contents from the newest file that lists it.
   std::vector<bool> is_restored(divide_rounding_up(target.get_size(), kBlockSize));
   uint64_t end_offset = target.get_size();
@@ -172,7 +174,7 @@ Task<Result<void>> restore_backup_chain(std::span<const BackupFile> chain, Volum
       }
       co_return co_await run_concurrently(runs.size(), runs.size(), [&](size_t index) {
         const Qcow2Layout::DataRun& run = runs[index];
-        return target.write(run.volume_offset,
+        return writer.write(run.volume_offset,
                             chunk.slice(run.file_offset - file_offset, run.length));
       });
     };
