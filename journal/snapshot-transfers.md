@@ -39,14 +39,15 @@ The cost is that every gateway polls every source.
 
 All volumes of a group get their snapshot in one commit. A forced promotion therefore needs no search for a complete set.
 
-## Two losses that an independent test found
+## Three losses that an independent test found
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | `mirror promote` without `--force` exited 0 with older contents than its demoted source: after a deletion of the final snapshot, after a demotion of a group's volumes one by one, and from a demoted secondary with a `diverged` snapshot. | The source recorded only that it had a final snapshot, and the pull took the newest one. | Every volume that is not a primary names the snapshot that has its contents. That one is pulled and cannot be deleted. |
 | `volume revert` destroyed its own source and stayed partial. | That was the newest snapshot and past its expiry, so `before-revert` let it expire. | A hold precedes `before-revert`, and the source of a transfer cannot be deleted. |
+| A clone or restore to the name of a volume with an interrupted revert exited 0, and left later data where the snapshot has holes. | It took that volume for its own earlier attempt, since the source was the same. | Only a volume that has never had a snapshot is resumed. |
 
-`test_mirroring.py` and `test_backup.py` have both. A revert to a snapshot with an expiry costs two more commits.
+`test_mirroring.py` and `test_backup.py` have them. A revert to a snapshot with an expiry costs two more commits.
 
 ## Yielding to clients
 

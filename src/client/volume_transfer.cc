@@ -134,7 +134,9 @@ Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
       co_await client.get_controllers().call(request, kVolumeChangeTimeout);
   if (!volume && volume.error().code == ErrorCode::already_exists) {
     const Result<VolumeRecord> existing = co_await fetch_volume_record(client, request.name);
-    if (existing && existing->transfer && existing->transfer->source == transfer.source &&
+    // A volume that has had a snapshot is being reverted, and has data that the source lacks.
+    if (existing && existing->layers.head == Layer::base && existing->transfer &&
+        existing->transfer->source == transfer.source &&
         existing->size_bytes == request.size_bytes) {
       volume = existing;
     }

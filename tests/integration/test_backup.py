@@ -212,6 +212,7 @@ def test_revert_keeps_its_expired_snapshot_until_it_is_complete(cluster):
     change_volume(cluster, "scans", contents, list(range(0, 256, 2)))
     interrupt_transfer(cluster, "scans", "volume", "revert", "scans", "good")
     cluster.run("snapshot", "release", "scans/good", "revert")
+    assert "exists" in get_error(cluster, "volume", "clone", "scans/good", "scans")
     assert "being reverted" in get_error(cluster, "snapshot", "delete", "scans/good")
     cluster.run("volume", "revert", "scans", "good")
     assert_contents(cluster.connect("scans"), contents)
