@@ -51,6 +51,19 @@ All volumes of a group get their snapshot in one commit. A forced promotion ther
 
 ## Yielding to clients
 
+A transfer is an ordinary client, and its deep queues delayed the others. Now snapshot reads have their own queue on each disk, and `PacedWriter` halves its window
+when a write takes over 80 ms. `bench/snapshots/run.py interference` gave these ranges of three runs (12 nearline disks, 330 requests/s, a busy host):
+
+| Beside | Read p99, ms | Write p99, ms | Transfer, MiB/s |
+|---|---|---|---|
+| Nothing, before and after | 59–106 | 61–430 | |
+| A backup, before | 240–244 | 119–137 | 242–285 |
+| A backup, after | 99–133 | 122–256 | 224–276 |
+| A clone, before | 442–778 | 504–877 | 40–47 |
+| A clone, after | 69–116 | 89–110 | 7 |
+
+So a clone beside that load is six times slower than before. On the idle disks it copies 39 to 41 MiB/s.
+
 ## Not built
 
 - An interrupted first pull, clone or restore copies everything again. Resuming needs a durable position, or checksums of the target's blocks.
