@@ -1,4 +1,4 @@
-/* Snapshots of one block with three replicas. The product has no snapshots yet; see README.md.
+/* Snapshots of one block with three replicas. See README.md.
  *
  * A replica stores at most one record for each layer. A read with a limit yields the highest
  * version in the layers up to that limit. Writes and ballots are delayed arbitrarily, and the
