@@ -24,6 +24,9 @@ A client counts as greedy if its bucket was in debt for half of the interval. "A
 
 The wait precedes the request's deadline and its latency measurement. Inside them, a deep queue would time out, and `stalled_clients` would degrade the health.
 
+A neighbor that was limited to 50 requests a second raised a reader's p99 by factors of 1.5, 1.25 and 1.0, against 2.0, 1.5 and 1.8 without the limit. One run
+thus missed the target of 1.25. Each p99 rests on 12 requests, on an overloaded machine, so the cause is not known.
+
 The cost is that the limit trusts the client's code. A hostile tenant must be confined to gateways.
 
 ## Quotas
