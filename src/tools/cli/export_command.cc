@@ -154,7 +154,7 @@ Result<std::optional<HoldSnapshotsRequest>> hold_newest_snapshot(ClusterSession&
   for (const SnapshotRecord& snapshot : std::views::reverse(volume.snapshots.records)) {
     if (get_snapshot_state(volume, snapshot) != SnapshotState::ready) continue;
     if (!snapshot.expiry_time) break;
-    const HoldSnapshotsRequest request{{{volume.id, snapshot.uuid}}, hold};
+    HoldSnapshotsRequest request{{{volume.id, snapshot.uuid}}, hold};
     EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
     return request;
   }
