@@ -226,7 +226,9 @@ TEST_F(DiscardedWriteTest, RestartedMembersCopyNoDisprovedVersion) {
     fabric.block_link(get_server(salvaged).get_host(), get_server(target).get_host());
     get_server(salvaged).start_process();
     co_await wait_until_serving(other, salvaged);
-    while (!co_await call_replica(other, survivor, Generation::none, SynchronizeRequest{}))
+    // The pause of open_transition stops a copy with the default priority.
+    const SynchronizeRequest request{.priority = IoPriority::repair};
+    while (!co_await call_replica(other, survivor, Generation::none, request))
       co_await sleep_for(10ms);
     fabric.unblock_link(get_server(salvaged).get_host(), get_server(target).get_host());
     co_await expect_reads(co_await connect(other, "b", true), kMirroredValue);

@@ -184,9 +184,10 @@ TEST_F(RequestDeadlineTest, QueueWithoutRequestDeadlinesTimesOutOnlyOnceItStopsA
           co_return {};
         }));
     EXPECT_GT(failure_times_ms.size(), 2 * AttemptLimiter::kBaseLimit);
-    // The writes in flight have started up to 120 ms before the outage.
+    // The writes in flight have started up to 190 ms before the outage: the link takes that long
+    // for three copies of AttemptLimiter::kBaseLimit blocks.
     EXPECT_THAT(failure_times_ms,
-                testing::Each(testing::AllOf(testing::Ge(280), testing::Le(445))));
+                testing::Each(testing::AllOf(testing::Ge(210), testing::Le(445))));
     co_return {};
   });
 }
