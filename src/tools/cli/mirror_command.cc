@@ -38,7 +38,7 @@ Result<SnapshotListing> fetch_source_volumes(ClusterSession& session, const std:
 Result<std::string> take_named_snapshot(ClusterSession& session, const std::string& target,
                                         std::string_view prefix,
                                         std::span<const VolumeRecord> volumes) {
-  const std::string name = make_unused_name(make_timed_name(prefix, get_wall_time()), volumes);
+  std::string name = make_unused_name(make_timed_name(prefix, get_wall_time()), volumes);
   EVAC_TRY(
       request_creation(session, {target, name, get_random().draw_uuid(), {.allows_thin = true}}));
   return name;
@@ -219,7 +219,7 @@ Result<SnapshotListing> wait_for_final_pull(ClusterSession& session, const std::
   uint64_t total_bytes = 0;
   for (TimePoint deadline = get_now() + kPullStartTimeout;;
        session.wait_for(kPromotionPollInterval)) {
-    const SnapshotListing local = EVAC_TRY(session.call_controller(ListSnapshotsRequest{target}));
+    SnapshotListing local = EVAC_TRY(session.call_controller(ListSnapshotsRequest{target}));
     uint64_t remaining_bytes = 0;
     for (const VolumeRecord& volume : local.volumes)
       remaining_bytes += volume.mirror.progress.remaining_bytes;

@@ -27,8 +27,7 @@ Result<std::string> keep_present_contents(ClusterSession& session, const std::st
   }
   if (targets.empty()) return "";
   if (targets.size() == volumes.size()) targets = {target};
-  const std::string name =
-      make_unused_name(make_timed_name("before-revert", get_wall_time()), volumes);
+  std::string name = make_unused_name(make_timed_name("before-revert", get_wall_time()), volumes);
   for (const std::string& complete_target : targets) {
     // The snapshot to which the volume returns has made it thin already.
     EVAC_TRY(request_creation(
