@@ -72,7 +72,8 @@ SessionReport VolumeSession::make_report() const {
   return {.volume = get_record().id,
           .client = options_.client,
           .is_read_only = options_.is_read_only || options_.is_query,
-          .connection_count = static_cast<uint32_t>(connections_.size())};
+          .connection_count = static_cast<uint32_t>(connections_.size()),
+          .challenge = get_record().sessions.challenge};
 }
 
 }  // namespace evac

@@ -147,6 +147,8 @@ struct SessionReport {
   /// The generation under which the session sends writes without asking a controller, or for which
   /// its claim is in progress. `volume fence` waits until it is absent or current.
   std::optional<Generation> write_generation;
+  /// The challenge in the sender's record. It proves that the report is not older than that.
+  Revision challenge = Revision::none;
 };
 
 inline constexpr Duration kSessionReportInterval = 2s;

@@ -376,6 +376,32 @@ TEST_F(GatewayChangeTest, CleanCloseDuringTheOpenRefusesNoFirstWrite) {
   });
 }
 
+TEST_F(GatewayChangeTest, DelayedReportOfASilentGatewayRefusesNoSuccessor) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const std::unique_ptr<Network> network = fabric.create_network("silent");
+    VolumeClient silent(*network, {.controllers = cluster.get_controller_addresses()});
+    const Connection former = co_await connect(silent, "a");
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    for (const Machine& controller : cluster.get_controllers())
+      fabric.block_link("silent", controller.get_host());
+    const SessionState state = get_record().sessions;
+    const ReportSessionsRequest report{
+        .instance = state.writer.value().instance,
+        .sessions = {{extent.volume, {.host = "a"}, false, 1, state.last_writer, Generation{1}}},
+        .sequence_number = UINT32_MAX};
+    const auto deliver_when_challenged = [&]() -> Task<void> {
+      while (get_record().sessions.challenge == Revision::none) co_await sleep_for(1ms);
+      co_await sleep_for(500ms);
+      EXPECT_TRUE(co_await gateway.get_controllers().call(report));
+    };
+    TaskScope delivery;
+    delivery.spawn(deliver_when_challenged());
+    const Connection successor = co_await connect(other, "a");
+    co_await delivery.join();
+    co_return co_await successor->write(0, make_block(2));
+  });
+}
+
 TEST_F(GatewayChangeTest, ConnectionThatHasReadBesideAWriterIsRefusedAfterACleanClose) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection former = co_await connect(gateway, "a");

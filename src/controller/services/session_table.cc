@@ -66,7 +66,10 @@ void SessionTable::renew_report(const MapState& state, Uuid instance, Report& re
     if (!is_writer && connection.client != volume->owner) continue;
     Owner& owner = owners_[volume->id];
     owner.absence_start = time_;
-    if (is_writer || !writer) owner.report_time = get_now();
+    // The last report of a dead process can arrive late.
+    const bool is_current =
+        session.challenge == volume->sessions.challenge || is_renewed_by_connection(report);
+    if ((is_writer || !writer) && is_current) owner.report_time = get_now();
   }
 }
 
