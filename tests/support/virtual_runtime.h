@@ -33,6 +33,9 @@ class VirtualRuntime final : public Runtime {
     run(await_task());
   }
 
+  /// Advances the clock and runs nothing, like a pause of the process.
+  void skip_time(Duration duration) { now_ += duration; }
+
   void run_for(Duration duration) {
     const TimePoint deadline = now_ + duration;
     for (run_round(); now_ < deadline; run_round()) advance_clock(deadline);

@@ -45,6 +45,20 @@ DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& ent
   });
 }
 
+/// Waits until the next heartbeat, or the lack of it, shows whether the members that have left the
+/// write set can return. A client notices a silent server before the controllers do.
+Task<void> wait_for_suspected_members(const Fleet& fleet, ExtentEntry entry) {
+  for (const DiskId id : entry.current) {
+    if (contains_disk(entry.get_write_set(), id) || fleet.get_silence(fleet.get_disk(id)) == 0s)
+      continue;
+    const auto get_tick = [&] { return fleet.get_disk(id).session->heartbeat_tick; };
+    for (const uint64_t tick = get_tick();
+         fleet.is_writable(fleet.get_disk(id)) && get_tick() == tick;) {
+      co_await sleep_for(Fleet::kTickInterval / 4);
+    }
+  }
+}
+
 /// True if a move keeps the present write set of `entry`. A member that has recovered is taken
 /// back only if it is likely to stay, because each new write set interrupts the copies.
 bool can_keep_targets(const Fleet& fleet, const Placement& placement, const ExtentEntry& entry) {
@@ -103,6 +117,10 @@ Task<Result<void>> ExtentMove::find_recovered_disks() {
 
 Task<Result<void>> ExtentMove::plan() {
   EVAC_CO_TRY(co_await observe_extent());
+  if (urgency_.kind == MoveKind::completion) {
+    co_await wait_for_suspected_members(controller_.fleet, observed_.entry);
+    EVAC_CO_TRY(co_await observe_extent());
+  }
   // A member that fell silent during the wait gets its grace period, not a complete copy.
   if (urgency_.kind == MoveKind::completion &&
       classify_extent(controller_.fleet, controller_.get_map(), extent_, observed_.entry) !=

@@ -495,6 +495,17 @@ IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_cli
   return selected;
 }
 
+bool IoScheduler::has_overdue_client() {
+  const TimePoint latest_arrival_time = get_now() - kOverdueWriteAge * service_time_;
+  bool is_found = commit_waiter_count_ > 0;
+  clients_.visit_candidates(kExaminedStreamCount, [&](IoStream& client, TimePoint /*virtual_time*/,
+                                                      TimePoint /*turn_time*/) {
+    is_found |= (client.kind_ == IoKind::read || client.kind_ == IoKind::write) &&
+                client.arrival_time_ < latest_arrival_time;
+  });
+  return is_found;
+}
+
 bool IoScheduler::has_overdue_write() {
   const TimePoint latest_arrival_time = get_now() - kOverdueWriteAge * service_time_;
   bool is_found = false;

@@ -106,6 +106,8 @@ class IoScheduler {
   StoreStatistics get_statistics() const;
   /// Adds `count`, which can be negative, to the client writes that wait for a journal commit.
   void add_commit_waiters(int32_t count);
+  /// True if a client has waited as long as an overdue write, or waits for a commit.
+  bool has_overdue_client();
   void count_checksum_error() { ++faults_.checksum_errors; }
 
  private:

@@ -412,6 +412,32 @@ TEST_F(WriteLogTest, DiskThatCannotDestageStopsAcknowledging) {
   expect_block(0, 5);
 }
 
+TEST_F(WriteLogTest, PauseOfTheProcessMakesNoWriteDirect) {
+  log_write(make_data_block(0, 5));
+  runtime.skip_time(10s);
+  log_write(make_data_block(1, 6));
+  log_write(make_data_block(2, 7));
+}
+
+TEST_F(WriteLogTest, RetryOfAnIncompleteWriteEndsWithItsMark) {
+  disks[0].inject_faults({.hang = Hang{}});
+  for (const bool is_dropped : {false, true}) {
+    TaskScope writes;
+    std::array<std::optional<Result<void>>, 2> results;
+    for (auto& result : results) {
+      writes.spawn(internal::store_result(
+          get_store().write_block(make_extent(0), make_data_block(0, is_dropped ? 6 : 5),
+                                  IoPriority::client, SpaceClass::client),
+          result));
+    }
+    runtime.run_for(1us);
+    if (is_dropped) get_store().drop_extent(make_extent(0));
+    runtime.run_for(100ms);
+    for (const auto& result : results) EXPECT_TRUE(result && result->has_value() != is_dropped);
+  }
+  EXPECT_EQ(get_info(0).version, Version{});
+}
+
 TEST_F(WriteLogTest, LimitOfFramesDelaysWritersWithoutBypass) {
   options.maximum_frame_count = 16;
   restart();
@@ -535,6 +561,40 @@ TEST_F(WriteLogTest, BlockOnFullDiskSurvivesFailedAppendOnlyIfAcknowledged) {
   restart();
   expect_block(0, 8);
   EXPECT_EQ(get_info(1).state, BlockState::zero);
+}
+
+/// Returns the longest of the first writes to new extents, which are direct, beside logged writes.
+Duration measure_first_writes(Duration shortened_turn_time) {
+  constexpr size_t kDiskCount = 8;
+  LoggedServer server(kDiskCount, /*has_flash=*/false, /*seed=*/0, /*disk_size=*/1 * kGiB);
+  server.options.shortened_turn_time = shortened_turn_time;
+  server.restart();
+  for (size_t index = 0; index < kDiskCount; ++index) server.bind_disk(index);
+  const auto write_block = [&](size_t disk_index, ExtentId extent) -> Task<void> {
+    EXPECT_TRUE(co_await server.disks[disk_index].store->write_block(
+        extent, make_data_block(0, ++server.binding_counter), IoPriority::client,
+        SpaceClass::client));
+  };
+  Duration longest_time{};
+  const auto time_write = [&](size_t disk_index, ExtentId extent) -> Task<void> {
+    const TimePoint start_time = get_now();
+    co_await write_block(disk_index, extent);
+    longest_time = std::max(longest_time, get_now() - start_time);
+  };
+  TaskScope writes;
+  for (uint32_t step = 1; step <= 500; ++step) {
+    writes.spawn(write_block(step % kDiskCount, make_extent(0)));
+    writes.spawn(time_write(step % kDiskCount, make_extent(step)));
+    server.runtime.run_for(8ms);
+  }
+  server.runtime.run(writes.join());
+  return longest_time;
+}
+
+TEST(HardDiskLogTest, HostShortensItsTurnForDirectWrites) {
+  const WriteLogOptions options;
+  EXPECT_LT(measure_first_writes(options.shortened_turn_time) / 1ms,
+            measure_first_writes(options.turn_time) * 2 / 3 / 1ms);
 }
 
 TEST(HardDiskLogTest, RotatesOverEligibleDisksOnly) {

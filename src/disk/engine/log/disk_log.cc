@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMaximumLoggedBlocks = 7;
 constexpr uint64_t kRingShareDivisor = 3;
 constexpr Duration kLogPollInterval = 50ms;
+constexpr Duration kMinimumPauseTime = 500ms;
 
 std::unexpected<Error> make_drop_error(ExtentId extent) {
   return make_error(ErrorCode::retry, "extent={} was dropped during the write", extent);
@@ -152,6 +153,14 @@ Task<Result<void>> DiskLog::write_client_blocks(ExtentId extent, std::vector<Blo
   if (std::exchange(writing_end_time_, get_now() + options_.idle_timeout) <= get_now()) {
     writing_started_.notify_all();
   }
+  // After a change of the entry, a client repeats its write before the first attempt has ended.
+  if (has_same_frame(extent, blocks, FrameState::incomplete)) {
+    Barrier barrier;
+    barrier.scope = make_write_scope(extent, blocks);
+    barriers_.push_back(barrier);
+    while (has_same_frame(extent, blocks, FrameState::incomplete)) co_await write_ended_.wait();
+    if (barrier.is_dropped) co_return make_drop_error(extent);
+  }
   const auto is_logged = [&](const Block& block) {
     const Frame* const frame = writes_.find_visible_frame({extent, block.index});
     return frame != nullptr && frame->block.version == block.version &&
@@ -166,10 +175,25 @@ Task<Result<void>> DiskLog::write_client_blocks(ExtentId extent, std::vector<Blo
                                   log_frames(first_number, writes_.get_end_number(), space_class));
 }
 
+bool DiskLog::has_same_frame(ExtentId extent, std::span<const Block> blocks,
+                             std::optional<FrameState> state) const {
+  return std::ranges::any_of(writes_.get_frames(), [&](const Frame& frame) {
+    return frame.extent == extent && state.value_or(frame.state) == frame.state &&
+           std::ranges::any_of(blocks, [&](const Block& block) {
+             return block.index == frame.block.index && block.version == frame.block.version;
+           });
+  });
+}
+
+Duration DiskLog::get_pause_time() const {
+  return get_now() - kMinimumPauseTime > poll_time_ ? get_now() - poll_time_ : 0s;
+}
+
 bool DiskLog::is_overdue() const {
   const std::deque<Frame>& frames = writes_.get_frames();
   return is_failing_ || metadata_.get_journal().has_failed() ||
-         (!frames.empty() && get_now() - frames.front().arrival_time > options_.maximum_frame_age);
+         (!frames.empty() &&
+          get_now() - get_pause_time() - frames.front().arrival_time > options_.maximum_frame_age);
 }
 
 bool DiskLog::can_log_block(BlockKey key, const Block& block) const {
@@ -230,6 +254,7 @@ bool DiskLog::add_frames(ExtentId extent, std::span<const Block> blocks, SpaceCl
 
 Task<Result<void>> DiskLog::log_frames(uint64_t first_number, uint64_t end_number,
                                        SpaceClass space_class) {
+  const ScopeExit notify([&] { write_ended_.notify_all(); });
   // The frames of one write are dropped together, and released only after that or its end.
   const auto is_dropped = [&] {
     const Frame* const frame = writes_.find_frame(first_number);
@@ -312,11 +337,7 @@ Task<Result<void>> DiskLog::write_directly(ExtentId extent, std::vector<Block> b
   if (writes_.get_frames().empty() || blocks.empty()) co_return co_await write_blocks();
   const Scope scope = make_write_scope(extent, blocks);
   // The writer compares the contents of an equal version with the stored block.
-  const bool is_repeated = std::ranges::any_of(writes_.get_frames(), [&](const Frame& frame) {
-    return frame.extent == extent && std::ranges::any_of(blocks, [&](const Block& block) {
-             return block.index == frame.block.index && block.version == frame.block.version;
-           });
-  });
+  const bool is_repeated = has_same_frame(extent, blocks);
   const Result<void> result =
       co_await (is_repeated ? run_after_frames(scope, write_blocks()) : write_blocks());
   if (result || result.error().code != ErrorCode::no_space) co_return result;
@@ -399,8 +420,14 @@ Task<void> DiskLog::run_bindings() {
   while (!metadata_.get_journal().has_failed()) {
     const bool is_writing = get_now() < writing_end_time_;
     bindings_.update_bindings(is_writing);
-    co_await writing_started_.wait_until(
-        is_writing || bindings_.get_count() > 0 ? get_now() + kLogPollInterval : TimePoint::max());
+    poll_time_ =
+        is_writing || bindings_.get_count() > 0 ? get_now() + kLogPollInterval : TimePoint::max();
+    co_await writing_started_.wait_until(poll_time_);
+    const Duration pause_time = get_pause_time();
+    if (pause_time == 0s) continue;
+    for (Frame& frame : writes_.get_frames()) {
+      frame.arrival_time = std::min(frame.arrival_time + pause_time, get_now());
+    }
   }
 }
 

@@ -71,6 +71,12 @@ class DiskLog {
   /// Returns false, and reserves nothing, if the write must be direct.
   bool add_frames(ExtentId extent, std::span<const Block> blocks, SpaceClass space_class);
   bool can_log_block(BlockKey key, const Block& block) const;
+  /// True if a frame has the version of one of `blocks`, and `state` if that is given.
+  bool has_same_frame(ExtentId extent, std::span<const Block> blocks,
+                      std::optional<FrameState> state = {}) const;
+  /// Returns by how much a pause of the process has delayed the next poll. Frames do not age
+  /// meanwhile, because direct writes would then keep a healthy disk from destaging.
+  Duration get_pause_time() const;
   bool is_overdue() const;
   Task<Result<void>> log_frames(uint64_t first_number, uint64_t end_number, SpaceClass space_class);
   /// Returns true once the frames are marked.
@@ -120,11 +126,13 @@ class DiskLog {
   /// A drop or a direct write has resolved a frame since the last replay position.
   bool has_unreleased_frame_ = false;
   TimePoint writing_end_time_;
+  TimePoint poll_time_ = TimePoint::max();
   LogStatistics statistics_;
   std::vector<StreamPosition> opening_positions_;
   CommitPosition commit_position_;
   CommitObserver commit_observer_;
   Signal writing_started_;
+  Signal write_ended_;
   Signal frames_changed_;
   Signal round_ended_;
   TaskScope tasks_;

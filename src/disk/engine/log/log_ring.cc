@@ -278,8 +278,10 @@ Task<void> LogRing::run_monitor() {
     }
     erase_unneeded_streams();
     publish_fill_level();
-    scheduler_.set_log_yield_count(
-        static_cast<uint32_t>(std::max<size_t>(kYieldBudget / log_.count_rings(), 1)));
+    const size_t yield_count = std::max<size_t>(kYieldBudget / log_.count_rings(), 1);
+    scheduler_.set_log_yield_count(static_cast<uint32_t>(yield_count));
+    // Short turns leave a host no time for destaging, and a small server has few other disks.
+    if (yield_count == 1 && scheduler_.has_overdue_client()) log_.shorten_turn(*handle_);
     if (has_work()) changed_.notify_all();
   }
 }

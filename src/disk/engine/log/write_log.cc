@@ -60,11 +60,21 @@ store::RingList WriteLog::select_rings(bool needs_encryption) {
   update_hosts();
   store::RingList rings = hosts_;
   if (rings.empty()) return {};
-  const int64_t turn = get_now().time_since_epoch() / options_.turn_time;
+  const int64_t turn = (get_now().time_since_epoch() + skipped_time_) / options_.turn_time;
   std::ranges::rotate(rings, rings.begin() + turn % std::ssize(rings));
   if (incoming_host_) rings.push_back(incoming_host_);
   std::erase_if(rings, std::not_fn(is_permitted));
   return rings;
+}
+
+void WriteLog::shorten_turn(const store::RingHandle& host) {
+  const std::scoped_lock lock(mutex_);
+  const Duration time = get_now().time_since_epoch() + skipped_time_;
+  const Duration elapsed_time = time % options_.turn_time;
+  if (!hosts_.empty() && hosts_[time / options_.turn_time % hosts_.size()].get() == &host &&
+      elapsed_time >= options_.shortened_turn_time) {
+    skipped_time_ += options_.turn_time - elapsed_time;
+  }
 }
 
 void WriteLog::update_hosts() {

@@ -19,6 +19,8 @@ struct WriteLogOptions {
   /// The hard disks that alternate as hosts, and the length of one turn.
   size_t host_count = 2;
   Duration turn_time = 1s;
+  /// Of a host whose own clients are overdue.
+  Duration shortened_turn_time = 150ms;
   Duration host_replacement_interval = 15s;
   /// The disks get this long to bind to a new host before its first turn.
   Duration binding_lead_time = 4s;
@@ -114,6 +116,8 @@ class WriteLog {
   size_t count_rings() const;
   /// Returns the rings to which a writing disk binds, in the order of preference for a frame.
   store::RingList select_rings(bool needs_encryption);
+  /// Ends the present turn if it is that of `host`, and has lasted `shortened_turn_time`.
+  void shorten_turn(const store::RingHandle& host);
 
   /// Returns a random id, from which is_stream_needed can tell the disk.
   static uint64_t draw_stream_id(Uuid disk);
@@ -142,6 +146,8 @@ class WriteLog {
   size_t replaced_index_ = 0;
   size_t next_ring_index_ = 0;
   TimePoint replacement_time_;
+  /// What shortened turns have omitted.
+  Duration skipped_time_{};
   std::map<Uuid, std::vector<uint64_t>> streams_;
   std::map<Uuid, std::vector<Uuid>> missing_hosts_;
 };
