@@ -151,13 +151,17 @@ Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored, Dis
     return compare_origin(entry, origin, stored, disk);
   }
   if (entry.origins.empty() || stored.epoch < entry.origins.front().epoch) return Lineage::unknown;
-  // No holder has taken part in the history of `stored`, so a disk that this history has added is
-  // another one with the same id.
+  // No holder has taken part in the history of `stored`, nor in an earlier one beyond its origin.
+  // A disk that has joined `stored` there is therefore another one with the same id.
   EntryOrigin origin = entry.origins.back();
   const bool is_growth = !stored.origins.empty() && stored.origins.front().holders.empty();
   std::erase_if(origin.holders, [&](DiskId disk) {
     const Epoch join_epoch = stored.get_join_epoch(disk);
-    return is_growth || (join_epoch != Epoch::none && is_same_history(join_epoch, stored.epoch));
+    const auto includes_join = [&](const EntryOrigin& known) {
+      return is_same_history(join_epoch, known.epoch) && join_epoch <= known.epoch;
+    };
+    return is_growth ||
+           (join_epoch != Epoch::none && std::ranges::none_of(entry.origins, includes_join));
   });
   return compare_holders(origin, stored);
 }

@@ -1,4 +1,5 @@
 #include "simulation/map_recovery_fixture.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::successive_recovery_test {
 namespace {
@@ -166,6 +167,81 @@ constexpr uint64_t kSeedCount = 300;
 #endif
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, kSeedCount));
+
+/// Two histories with disjoint servers are rebuilt in turn.
+class AlternatingRecoveryTest : public MapRecoveryTest {
+ protected:
+  AlternatingRecoveryTest() {
+    for (Machine& server : cluster.get_servers() | std::views::drop(kReplicaCount)) {
+      server.stop_process(StopKind::kill);
+    }
+  }
+
+  std::vector<Machine*> list_servers(std::initializer_list<size_t> indices) {
+    std::vector<Machine*> servers;
+    for (const size_t index : indices) servers.push_back(&cluster.get_servers()[index]);
+    return servers;
+  }
+
+  /// Creates one extent on the servers 0 to 2, and moves it to the servers 2 to 4.
+  Task<Result<VolumeId>> create_moved_volume() {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(kStartTime);
+    for (Machine* server : list_servers({0, 1})) server->stop_process(StopKind::kill);
+    co_await start_servers(list_servers({3, 4}));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, list_servers({0, 1})));
+    co_return id;
+  }
+
+  /// The value 0 zeroes the block.
+  Task<Result<void>> write_value(uint64_t offset, uint8_t value) {
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    co_return co_await (value == 0 ? volume->write_zeroes(offset, kBlockSize)
+                                   : volume->write(offset, make_block(value)));
+  }
+
+  Task<Result<bool>> is_unconfirmed_or_has_value(ExtentId extent, int value) {
+    if (load_map().get_unconfirmed_extents().contains(extent)) co_return true;
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    const auto data = EVAC_CO_TRY(co_await volume->read(extent.index * kExtentSize, 1));
+    co_return std::to_integer<int>(data[0].data()[0]) == value;
+  }
+};
+
+TEST_F(AlternatingRecoveryTest, ReusedIdOfAnEarlierJoinFreesNoCopy) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_moved_volume());
+    EVAC_CO_TRY(co_await write_value(0, 2));
+    // The disk of server 5 gets the id of one that has just joined, and joins too.
+    EVAC_CO_TRY(co_await rebuild_from(list_servers({0, 1, 5})));
+    EVAC_CO_TRY(co_await write_value(kBlockSize, 3));
+    co_await sleep_for(30s);
+    EVAC_CO_TRY(co_await rebuild_from(list_servers({2, 3, 4})));
+    EVAC_CO_TRY(co_await rebuild_from(list_servers({0, 1, 5})));
+    co_await start_servers(list_servers({2, 3, 4}));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+    EXPECT_TRUE(EVAC_CO_TRY(co_await is_unconfirmed_or_has_value({id, 0}, 2)));
+    co_return {};
+  });
+}
+
+TEST_F(AlternatingRecoveryTest, ZeroingOfAnEmptyExtentSurvivesARebuildOfTheOtherHistory) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_moved_volume());
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id, 2 * kExtentSize}));
+    EVAC_CO_TRY(co_await write_value(kExtentSize, 2));
+    EVAC_CO_TRY(co_await rebuild_from(list_servers({0, 1, 5})));
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id, 2 * kExtentSize}));
+    EVAC_CO_TRY(co_await write_value(kExtentSize, 0));
+    EVAC_CO_TRY(co_await rebuild_from(list_servers({2, 3, 4})));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    const bool is_correct = EVAC_CO_TRY(co_await is_unconfirmed_or_has_value({id, 1}, 0));
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_correct));
+    co_return {};
+  });
+}
 
 }  // namespace
 }  // namespace evac::simulation::successive_recovery_test
