@@ -19,7 +19,7 @@ had no reply after 40 s. It succeeded when the server returned. In a run with th
 | Acknowledge two copies | Breaks the first promise |
 | Return `ENOSPC` instead of waiting | A restart of one server then fails the writes of file systems that would have survived it |
 | Wait instead of returning `ENOSPC` | Turns the error into the hang |
-| Keep the largest server's data free on the others | Removes the cause, and that of [operator-6](operator-6-reserved-volume-in-outage.md). It costs a sixth of this cluster's capacity, and needs a limit for each disk from the controllers, where each disk now decides alone. |
+| Keep the largest server's data free on the others | Removes the cause, and that of [operator-6](operator-6-reserved-volume-in-outage.md). It costs a sixth of this cluster's capacity, and needs a limit for each disk from the controllers, where each disk now decides alone. Below 18 servers, less than the promised 85% of a disk would be usable. |
 
 With a reserve of 2.5%, the space is missing below about 35 servers (calculated).
 

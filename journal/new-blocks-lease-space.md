@@ -34,3 +34,6 @@ Leases do nothing for overwrites during the outage of a full cluster, or for a r
 
 A write that reached `io_timeout` while a disk refused it returned `EIO`, and now returns `ENOSPC`. Seed 20002270 of commit 51b52314 showed such a timeout without any fault,
 beside a cancelled transition. Why the 15 s limit for such refusals did not end that write earlier is untraced.
+
+The continuity files stay too. Leases removed their use for full disks, but they are still the only proof for a restarted member beside an offline and a failed one, and they let reads
+continue at once after a restart beside a dead server.

@@ -1,6 +1,7 @@
 # The write log stalled writes for seconds in an outage
 
 **Problem.** `bench/failover/measure_outages.py` measured writes of 1.2 s after the kill of a server, against a target of 1 s, and of 4.1 s in a rolling restart.
+Without spill zones, the same benchmark had failed requests after the kill, no catch-up within 90 s, and a request of 19 s after a rack's power loss, against 1.4 s with them.
 A simulation of 6 servers with 10 `nearline` disks at 1.5 times the reference load showed the same without a storm. A trace of each slow write's attempts, and of the
 reason for each direct write, found four causes. The figures are **simulated**, one run each.
 
@@ -26,3 +27,11 @@ reason for each direct write, found four causes. The figures are **simulated**, 
   The probable causes are that the other host kept the ring although its reads waited, and that background work is due only 450 ms after a turn. Overdue reads now count too, and small servers keep their turns.
 - Logging the first write too needs a durable join record without a block, which changes what a replay and a salvage may assume. It would still wait for a commit on the host.
 - Avoiding hosts as substitutes needs the hosts in the controllers' reports, and helps no other direct write.
+
+## What remains
+
+Simulated with two disks a server, one run each:
+
+- After a power loss of all servers for 6 s in a drain, the longest request took 21 s at the reference load, and the last extent had three copies 28 s after the return. At four times that load,
+  above the capacity, verifications still advanced, but 19 of 256 extents were left after 40 s.
+- Beside 30 times the reference load, the logged writes of light volumes took up to 1.9 s. The ring and the limit of frames do not tell volumes apart.
