@@ -61,7 +61,9 @@ void record_owner_addresses(VolumeRecord& volume, std::vector<HostAddress> addre
     return;
   }
   addresses.resize(std::min(addresses.size(), kMaximumStoredAddressCount));
-  std::ranges::sort(addresses);
+  std::ranges::sort(addresses, {}, [](const HostAddress& address) {
+    return std::tie(address.controller, address.name);
+  });
   volume.owner_addresses.push_back({volume.owner, std::move(addresses)});
 }
 

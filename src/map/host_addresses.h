@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
+
 /// A host with several interfaces or translated addresses has a different name at each controller.
 /// Its addresses let one controller recognize it as the owner, or as fenced, while the others are
 /// down. No cache is identified by them.
@@ -14,7 +16,7 @@ struct VolumeRecord;
 struct HostAddress {
   static constexpr size_t kPositionalFieldCount = 2;
 
-  auto operator<=>(const HostAddress&) const = default;
+  bool operator==(const HostAddress&) const = default;
 
   bool is_observed() const { return !controller.empty(); }
 
@@ -22,6 +24,7 @@ struct HostAddress {
   std::string controller;
   /// Has the form of VolumeRecord::owner.
   std::string name;
+  ReservedTag is_source;
   /// Of a source address, which several hosts can share; 0 if it is unknown.
   uint64_t machine_id = 0;
 };

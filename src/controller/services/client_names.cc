@@ -55,7 +55,9 @@ std::vector<HostAddress> ClientNames::list_addresses(const RpcPeer& peer,
   const auto add_address = [&](const std::string& controller, const std::string& host,
                                uint64_t machine_id = 0) {
     if (host.empty() || std::max(controller.size(), host.size()) > kMaximumHostLength) return;
-    HostAddress address{controller, format_client_name(peer, host, client), machine_id};
+    HostAddress address{.controller = controller,
+                        .name = format_client_name(peer, host, client),
+                        .machine_id = machine_id};
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(std::move(address));
   };
   addresses.push_back(
