@@ -153,7 +153,7 @@ void MapState::visit_members(VolumeId volume, auto visit) const {
   uint32_t remaining_count = get_extent_count(volume);
   for (ExtentId start{volume, 0}; remaining_count > 0; start.index += kEntriesPerPage) {
     if (const Page* page = pages_.find_slot(start)) {
-      page->entries->visit_members(visit);
+      page->entries->visit_members([&](uint32_t /*index*/, DiskId disk) { visit(disk); });
       remaining_count -= page->entries->get_entry_count();
     }
   }
@@ -161,6 +161,7 @@ void MapState::visit_members(VolumeId volume, auto visit) const {
 
 void MapState::change_unit_counts(VolumeId volume, uint64_t difference) {
   unit_count_ += difference * get_extent_count(volume);
+  if (are_indexes_deferred_) return;
   visit_members(volume, [&](DiskId disk) { disk_indexes_[disk].unit_count += difference; });
 }
 
@@ -229,8 +230,11 @@ Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
 void MapState::index_entry(uint32_t number, uint64_t unit_count, const ExtentEntry* before,
                            const ExtentEntry* after, Revision revision) {
   const ExtentId extent = extent_numbers_.get_extent(number);
-  const DiskList members = after != nullptr ? after->get_members() : DiskList();
-  const DiskList former_members = before != nullptr ? before->get_members() : DiskList();
+  const auto list_members = [&](const ExtentEntry* entry) {
+    return entry != nullptr && !are_indexes_deferred_ ? entry->get_members() : DiskList();
+  };
+  const DiskList members = list_members(after);
+  const DiskList former_members = list_members(before);
   for (const DiskId disk : former_members) {
     if (contains_disk(members, disk)) continue;
     DiskIndex& index = disk_indexes_[disk];
@@ -260,6 +264,30 @@ void MapState::index_entry(uint32_t number, uint64_t unit_count, const ExtentEnt
   }
 }
 
+/// Sorts the numbers by disk first, so that each hash table is filled at once, within the cache.
+void MapState::build_disk_indexes() {
+  struct Members {
+    std::vector<uint32_t> numbers;
+    uint64_t unit_count = 0;
+  };
+  boost::unordered_flat_map<DiskId, Members> disks;
+  pages_.visit_slots([&](ExtentId start, const Page& page) {
+    const uint64_t unit_count = get_unit_count(start.volume);
+    page.entries->visit_members([&](uint32_t index, DiskId disk) {
+      Members& members = disks[disk];
+      members.numbers.push_back(page.first_number + index);
+      members.unit_count += unit_count;
+    });
+  });
+  for (auto& [disk, members] : disks) {
+    const std::vector<uint32_t> numbers = std::move(members.numbers);
+    DiskIndex& index = disk_indexes_[disk];
+    index.extents.reserve(numbers.size());
+    index.extents.insert(numbers.begin(), numbers.end());
+    index.unit_count = members.unit_count;
+  }
+}
+
 void MapState::log_change(DiskId disk, ExtentId extent, Revision revision) {
   if (load_revision_ == Revision::none) return;
   changes_.disk_extents.insert(disk);
@@ -277,6 +305,7 @@ void MapState::advance_revision(Revision revision) {
     load_revision_ = revision;
     changes_.is_complete = true;
     pages_.shrink_to_fit();
+    if (std::exchange(are_indexes_deferred_, false)) build_disk_indexes();
   }
   revision_ = revision;
   for (const VolumeId id : std::exchange(unlogged_volumes_, {})) {

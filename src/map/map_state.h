@@ -45,6 +45,9 @@ class MapState {
   MapState(MapState&&) = default;
   MapState& operator=(MapState&&) = default;
 
+  /// Makes the first advance_revision build the disks' indexes, which is several times faster than
+  /// one entry at a time. They are empty until then.
+  void defer_indexes() { are_indexes_deferred_ = true; }
   /// Applies the state of one key. While the state is being loaded, no change log is kept.
   Result<void> apply(const KeyValue& change, Revision revision);
   /// Declares that all changes up to `revision` have been applied; the first call ends loading.
@@ -188,10 +191,12 @@ class MapState {
   void change_unit_counts(VolumeId volume, uint64_t difference);
   void index_entry(uint32_t number, uint64_t unit_count, const ExtentEntry* before,
                    const ExtentEntry* after, Revision revision);
+  void build_disk_indexes();
   void log_change(DiskId disk, ExtentId extent, Revision revision);
 
   Revision revision_ = Revision::none;
   Revision load_revision_ = Revision::none;
+  bool are_indexes_deferred_ = false;
   Changes changes_;
   /// For every key that is not a page.
   std::map<std::string, Revision, std::less<>> key_revisions_;

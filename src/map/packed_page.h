@@ -39,13 +39,13 @@ class PackedPage {
 
   /// Precondition of the following: `index` is below the entry count.
   ReplicaSet get_current_set(uint32_t index) const;
-  /// Calls `visit(disk)` for each member of each entry.
+  /// Calls `visit(index, disk)` for each member of each entry.
   void visit_members(auto visit) const {
     for (uint32_t index = 0; index < entry_count_; ++index) {
       if (is_plain(index)) {
-        for (const DiskId disk : get_current_set(index)) visit(disk);
+        for (const DiskId disk : get_current_set(index)) visit(index, disk);
       } else {
-        for (const DiskId disk : find_entry(index)->get_members()) visit(disk);
+        for (const DiskId disk : find_entry(index)->get_members()) visit(index, disk);
       }
     }
   }

@@ -132,6 +132,7 @@ Task<Result<void>> MapCache::record_rollback() {
 Task<void> MapCache::follow_store() {
   for (;; co_await sleep_for(kReloadDelay)) {
     MapState loaded;
+    loaded.defer_indexes();
     const Result<Revision> revision = co_await store_.load_snapshot(
         [&](const KeyValue& key, Revision modified) { apply_change(loaded, key, modified); });
     if (!revision) {

@@ -25,7 +25,7 @@ std::vector<SharedPage> select_pages(const MapState& state, VolumeId id,
 std::vector<DiskId> list_members(const Fleet& fleet, const std::vector<SharedPage>& pages) {
   DiskBitset members;
   for (const SharedPage& page : pages) {
-    page->visit_members([&](DiskId disk) { members.insert_disk(disk); });
+    page->visit_members([&](uint32_t /*index*/, DiskId disk) { members.insert_disk(disk); });
   }
   if (pages.empty()) {
     for (const FleetDisk& disk : fleet.get_disks()) members.insert_disk(disk.record.id);

@@ -165,26 +165,30 @@ Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks
                          kMaximumDisksPerShard, request.disks.size());
   }
   EVAC_CO_TRY(co_await controller_.recovery.check_registration(request));
-  const Semaphore::Permit admission = EVAC_CO_TRY(co_await registrations_.admit_request());
-  Semaphore::Permit permit;
-  for (const DiskRegistration& disk : request.disks) {
-    if (!permit && disk.uuid && controller_.get_map().find_disk(*disk.uuid) == nullptr) {
-      permit = co_await id_allocation_.acquire();
-    }
-  }
   RegisterDisksRequest::Response response;
-  response.start_revision = EVAC_CO_TRY(co_await controller_.update_map(
-      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        if (request.cluster_id != state.get_cluster()->id) {
-          return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
-                            request.cluster_id);
-        }
-        EVAC_TRY(check_identities(controller_, request));
-        response.disks = EVAC_TRY(add_registrations(request, state, transaction));
-        add_missing_disks(request, response.disks, state, transaction);
-        transaction.changes.push_back(encode_record(kSequenceKey, request.shard_instance));
-        return {};
-      }));
+  const auto is_new = [&](const DiskRegistration& disk) {
+    return disk.uuid && controller_.get_map().find_disk(*disk.uuid) == nullptr;
+  };
+  const auto add_request = [&](const MapState& state, Transaction& transaction) -> Result<void> {
+    if (request.cluster_id != state.get_cluster()->id) {
+      return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
+                        request.cluster_id);
+    }
+    EVAC_TRY(check_identities(controller_, request));
+    response.disks = EVAC_TRY(add_registrations(request, state, transaction));
+    add_missing_disks(request, response.disks, state, transaction);
+    transaction.changes.push_back(encode_record(kSequenceKey, request.shard_instance));
+    return {};
+  };
+  if (std::ranges::any_of(request.disks, is_new)) {
+    const Semaphore::Permit admission = EVAC_CO_TRY(co_await additions_.admit_request());
+    const Semaphore::Permit permit = co_await id_allocation_.acquire();
+    response.start_revision = EVAC_CO_TRY(co_await controller_.update_map(peer, add_request));
+  } else {
+    const Semaphore::Permit admission = EVAC_CO_TRY(co_await restarts_.admit_request());
+    response.start_revision =
+        EVAC_CO_TRY(co_await restart_committer_.update(bind_to_peer(peer, add_request)));
+  }
   co_return response;
 }
 

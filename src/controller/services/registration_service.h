@@ -20,8 +20,11 @@ class RegistrationService {
   ControllerState& controller_;
   /// Concurrent registrations of new disks would all choose the same ids and conflict.
   Semaphore id_allocation_{1};
-  /// The timeout is below the delay after which a request is also sent to another controller.
-  AdmissionQueue registrations_{4, 80ms};
+  /// The timeouts are below the delay after which a request is also sent to another controller.
+  AdmissionQueue additions_{4, 80ms};
+  AdmissionQueue restarts_{32, 80ms};
+  /// Registrations of known disks share commits, each of which wakes every shard.
+  GroupCommitter restart_committer_{controller_.cache, kSequenceKey};
 };
 
 }  // namespace evac

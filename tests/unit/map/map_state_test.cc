@@ -111,6 +111,26 @@ TEST_F(MapStateTest, ReportsAChangeOfAVolumeOnlyToItsMembersUnlessItsNameChanges
   EXPECT_EQ(std::ranges::count(state.list_renamed_volumes(revision), kExtent.volume), 1);
 }
 
+TEST_F(MapStateTest, BuildsDeferredIndexesFromTheLastStateOfEachPage) {
+  const ExtentEntry moving = entry.start_transition({DiskId{2}, DiskId{3}, DiskId{4}});
+  MapState loaded;
+  loaded.defer_indexes();
+  for (const KeyValue& change :
+       {encode_record(kClusterKey, ClusterRecord{.extent_blocks = 1}),
+        encode_record(make_page_key(kExtent), ExtentPage{entry, entry, entry}),
+        encode_record(make_volume_key(kExtent.volume),
+                      VolumeRecord{.id = kExtent.volume, .extent_size_shift = 1}),
+        encode_record(make_page_key(kExtent), ExtentPage{moving.cut_over(), moving})}) {
+    ASSERT_TRUE(loaded.apply(change, Revision{5}));
+  }
+  loaded.advance_revision(Revision{5});
+  const DiskExtents extents = loaded.get_disk_extents(DiskId{1});
+  EXPECT_EQ(std::vector(extents.begin(), extents.end()),
+            (std::vector{ExtentId{kExtent.volume, 1}}));
+  EXPECT_EQ(loaded.get_assigned_bytes(DiskId{4}), 4 * kBlockSize);
+  EXPECT_EQ(loaded.get_moving_extents().size(), 1);
+}
+
 TEST_F(MapStateTest, RefusesAPageWithTooManyEntriesOrAnImpossibleIndex) {
   const ExtentPage long_page(kEntriesPerPage + 1, entry);
   EXPECT_FALSE(state.apply(encode_record(make_page_key(kExtent), long_page), Revision{6}));
