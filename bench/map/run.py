@@ -251,10 +251,13 @@ def measure_recovery(service: MapService) -> JsonObject:
     return {"recovery_seconds": recovery_seconds, "online_disks": report["online_disks"]}
 
 
-def create_map(service: MapService) -> JsonObject:
-    """Writes the volumes to etcd, and times the start of each controller on that map."""
-    service.run_json("settings", "set", "--rebalancing=off")
+def create_map(service: MapService) -> None:
+    """Registers the disks with one controller, and writes the volumes directly to etcd."""
+    service.start_role(ROLE_NAMES[0])
+    print("first-start", json.dumps(measure_server_start(service)), flush=True)
+    measure_wait(lambda: service.run_json("settings", "set", "--rebalancing=off"))
     service.kill_processes("controller")
+    service.kill_processes("servers")
     service.start_load(
         "fill",
         "fill",
@@ -262,16 +265,15 @@ def create_map(service: MapService) -> JsonObject:
         moved_share=service.options.moved_share,
     )
     service.wait_for_loads("fill")
-    return measure_controller_starts(service)
 
 
 def measure_controller_starts(service: MapService) -> JsonObject:
-    """Starts or restarts the controllers in turn, each until it has loaded the map."""
+    """Restarts the controllers in turn, each until it answers `status`."""
     start_seconds, cpu_seconds = [], []
     for index, role in enumerate(ROLE_NAMES[:3]):
         service.kill_processes(role)
         service.start_role(role)
-        command = partial(service.run_json, "volume", "list", controller_index=index)
+        command = partial(service.run_json, "status", controller_index=index)
         start_seconds.append(measure_wait(command, timeout=600))
         cpu_seconds.append(service.get_cpu_seconds(role, False))
     return {
@@ -368,12 +370,13 @@ def main() -> None:
         is_new = not any(directory.iterdir())
         service = MapService(options, directory)
         try:
-            for role in ROLE_NAMES:
+            for role in ROLE_NAMES[3:]:
                 service.start_role(role)
             if is_new:
-                run_phase(service, "first-start", measure_server_start)
-                run_phase(service, "create", create_map)
-            run_phase(service, "start-servers", measure_server_start)
+                create_map(service)
+            for role in ROLE_NAMES[:3]:
+                service.start_role(role)
+            run_phase(service, "cold-start", measure_server_start)
             for name in options.phases:
                 run_phase(service, name, PHASES[name])
         finally:
