@@ -8,8 +8,9 @@ namespace evac {
 namespace {
 
 constexpr Duration kHedgeDelay = 100ms;
-/// A lookup is hedged only after this long while its controller answers other lookups. That
-/// controller is busy, and duplicates would overload the others.
+/// A request is hedged only after this long if its controller has shown within this time that it is
+/// busy, and a lookup also while it answers other lookups. Duplicates would overload the others,
+/// and conflict in etcd.
 constexpr Duration kBusyHedgeDelay = 2s;
 constexpr Duration kFirstRetryDelay = 10ms;
 constexpr Backoff::Growth kRetryGrowth{200ms};
@@ -24,6 +25,7 @@ constexpr Duration kOverloadTimeout = 20s;
 ControllerClient::ControllerClient(RpcClientPool& connections,
                                    const std::vector<std::string>& addresses)
     : lookup_answer_times_(addresses.size()),
+      busy_times_(addresses.size(), TimePoint::min()),
       preferred_index_(get_random().draw_below(addresses.size())) {
   EVAC_CHECK(!addresses.empty());
   for (const std::string& address : addresses) {
@@ -54,11 +56,18 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
   Signal attempt_ended;
   const TimePoint start_time = get_now();
   const bool is_lookup = method == std::to_underlying(Method::lookup_extents);
+  const bool is_open = method == std::to_underlying(Method::open_volume);
   TimePoint deadline = start_time + timeout;
   const auto call_controller = [&](size_t index) -> Task<void> {
     for (Backoff backoff(kFirstRetryDelay);;) {
+      const TimePoint send_time = get_now();
       Result<Frame> frame = co_await connections_[index]->exchange_frames(method, request);
-      attempt_ended.notify_all();
+      const bool is_overloaded = !frame && frame.error().code == ErrorCode::overloaded;
+      // An open waits for nothing but its turn and one read of etcd.
+      if (is_overloaded || (frame && is_open && get_now() > send_time + kHedgeDelay)) {
+        busy_times_[index] = get_now();
+      }
+      if (!is_overloaded) attempt_ended.notify_all();
       // One controller with an expired or wrong certificate must not fail the request.
       const bool is_handshake_rejected = !frame && connections_[index]->is_down() &&
                                          frame.error().code == ErrorCode::permission_denied;
@@ -72,7 +81,6 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
         if (!answer) answer = std::move(frame);
         co_return;
       }
-      const bool is_overloaded = frame.error().code == ErrorCode::overloaded;
       if (is_overloaded) deadline = std::max(deadline, start_time + kOverloadTimeout);
       // A reason given by a controller says more than a refused connection.
       if (last_error.code != ErrorCode::retry || frame.error().code == ErrorCode::retry) {
@@ -90,7 +98,9 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
       attempts.spawn(call_controller((first_index + count) % connections_.size()));
     }
     const auto is_busy = [&] {
-      return is_lookup && get_now() < lookup_answer_times_[first_index] + kHedgeDelay &&
+      const bool is_answering =
+          is_lookup && get_now() < lookup_answer_times_[first_index] + kHedgeDelay;
+      return (is_answering || get_now() < busy_times_[first_index] + kBusyHedgeDelay) &&
              get_now() < std::min(deadline, start_time + kBusyHedgeDelay);
     };
     while (!co_await attempt_ended.wait_until(

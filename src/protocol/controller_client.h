@@ -39,6 +39,8 @@ class ControllerClient {
   std::vector<RpcClient*> connections_;
   /// When each controller last answered a lookup of extents.
   std::vector<TimePoint> lookup_answer_times_;
+  /// When each controller last reported overload, or answered an open slowly.
+  std::vector<TimePoint> busy_times_;
   /// The controller that last answered in place of the preferred one.
   size_t preferred_index_;
   uint64_t invocation_id_ = 0;

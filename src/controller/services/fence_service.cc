@@ -9,6 +9,8 @@ namespace evac {
 namespace {
 
 constexpr size_t kExtentsInParallel = 64;
+/// Above this count, one request for each shard costs less than one for each extent.
+constexpr uint32_t kMaximumQueriedExtents = 8192;
 constexpr Duration kWriterCheckInterval = 50ms;
 
 /// The sender has then repeated the request at another controller, and may have undone it since.
@@ -41,8 +43,9 @@ Task<Result<ShowVolumeRequest::Response>> FenceService::show_volume(
   ShowVolumeRequest::Response response{
       EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume)),
       sessions_.list_connections(request.volume)};
-  if (response.volume.layers.head != Layer::base) {
-    // The stored size of an extent does not tell the heads from the retained versions.
+  // The stored size of an extent does not tell the heads from the retained versions.
+  if (response.volume.layers.head != Layer::base ||
+      controller_.get_map().get_extent_count(request.volume) > kMaximumQueriedExtents) {
     const VolumeTally tally = co_await measure_volume(controller_, request.volume);
     const VolumeUsage usage =
         convert_to_usage(tally, controller_.get_map().get_extent_count(request.volume));

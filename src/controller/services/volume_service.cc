@@ -22,6 +22,10 @@ constexpr uint64_t kSectorSize = 512;
 /// Bounds the memory of controllers and etcd members.
 constexpr uint64_t kMaximumVolumeExtents = 1U << 20U;
 constexpr uint64_t kMaximumClusterExtents = 100'000'000;
+/// A duplicate of a creation continues it once the map shows no progress for this long.
+constexpr Duration kCreationTakeoverDelay = 500ms;
+/// Bounds the share of time in which creations scan the fleet.
+constexpr Duration kCapacityLifetimePerDisk = 10us;
 constexpr Duration kGarbageInterval = 5s;
 /// A creation that has added no extent in this many intervals is abandoned.
 constexpr int kAbandonedIntervals = 6;
@@ -78,6 +82,20 @@ Result<void> check_not_superseded(const MapState& state, const CreateVolumeReque
   }
   return make_error(ErrorCode::not_found,
                     "volume '{}' was created and has been deleted or renamed since", request.name);
+}
+
+/// Controllers that place the extents of one volume at once conflict in every transaction.
+Task<void> wait_for_creation(MapCache& cache, VolumeId id) {
+  constexpr Duration kPollInterval = 20ms;
+  const MapState& state = cache.get_state();
+  std::optional<uint32_t> extent_count;
+  for (TimePoint deadline;; co_await sleep_for(kPollInterval)) {
+    if (std::exchange(extent_count, state.get_extent_count(id)) != state.get_extent_count(id)) {
+      deadline = get_now() + kCreationTakeoverDelay;
+    }
+    const VolumeRecord* volume = state.find_volume(id);
+    if (volume == nullptr || volume->state != VolumeState::creating || get_now() >= deadline) break;
+  }
 }
 
 void add_abandonment(Transaction& transaction, const MapState& state, VolumeRecord volume) {
@@ -147,11 +165,14 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
   EVAC_CO_TRY(validate_name("volume", request.name, kMaximumVolumeNameLength));
   EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   VolumeId id = VolumeId::none;
+  bool is_duplicate = false;
   const auto build_creation = [&](const MapState& state, Transaction& transaction) -> Result<void> {
     id = EVAC_TRY(add_creation(request, *peer, state, transaction));
+    is_duplicate = transaction.changes.empty();
     return {};
   };
   EVAC_CO_TRY(co_await creations_.update(bind_to_peer(peer, build_creation), request.name));
+  if (is_duplicate) co_await wait_for_creation(controller_.cache, id);
   Result<VolumeRecord> volume =
       co_await extend_volume(id, std::nullopt, request.size_bytes, request.is_reserved, peer);
   if (!volume && volume.error().code == ErrorCode::no_space) {
@@ -311,7 +332,12 @@ Task<Result<void>> VolumeService::create_entries(VolumeRecord volume, uint64_t s
                                                  bool is_reserved, const RpcServer::Peer& peer) {
   volume.size_bytes = size_bytes;
   const Revision revision = controller_.get_map().get_revision();
-  if (std::exchange(capacity_revision_, revision) != revision) capacities_.clear();
+  if (get_now() >= capacity_expiry_time_ &&
+      std::exchange(capacity_revision_, revision) != revision) {
+    capacity_expiry_time_ =
+        get_now() + kCapacityLifetimePerDisk * std::ssize(controller_.fleet.get_disks());
+    capacities_.clear();
+  }
   const DiskClass disk_class = volume.settings.disk_class;
   std::shared_ptr<const WritableCapacity>& capacity = capacities_[disk_class];
   if (!capacity) capacity = std::make_shared<const WritableCapacity>(controller_.fleet, disk_class);

@@ -39,8 +39,10 @@ class VolumeService {
 
   ControllerState& controller_;
   VolumeIdSource id_source_;
-  /// It takes a scan of all disks, so the creations at one revision share it.
+  /// It takes a scan of all disks, so the creations at one revision, or within a short time, share
+  /// it.
   std::map<DiskClass, std::shared_ptr<const WritableCapacity>> capacities_;
+  TimePoint capacity_expiry_time_ = TimePoint::min();
   Revision capacity_revision_ = Revision::none;
   /// Adds volume records. All of them take their ids from one counter.
   GroupCommitter creations_{controller_.cache, kVolumeCounterKey};
