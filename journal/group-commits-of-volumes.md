@@ -46,3 +46,15 @@ the leader changed. A controller's main thread ran for 1.9 s of a sampled 8.6 s,
 for each client, about a third of it for the heartbeats' answers. That part grows with the shards, so 4,800 of them will probably miss 10 s.
 
 Every change of a volume still went to every shard; see [records only for members](volume-records-for-members.md).
+
+## Duplicates and restarts
+
+With 4,800 shards, three more causes showed.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| No controller had loaded even an empty map after 90 s. | Each starting shard caused a linearizable read, on up to three controllers. | They share the reads of the sessions' committer. |
+| A restart of all servers took a commit for each shard, and each commit woke every shard. | | Registrations of known disks share commits. New disks take ids in turn, as before. |
+| The audit logs of all three controllers showed the same creation of 1 PiB. | A client asks the next controller after 100 ms, and at once after a refusal for overload. All three then placed the same extents, and two lost each transaction. | A duplicate waits while the creation advances. A client waits 2 s for a controller that has shown that it is busy. |
+
+Runs on a machine under a load of 140 to 220 could not show the gain of the last change: 2,000 attachments took 157 instead of 235 commits, but the times followed the load.
