@@ -1,13 +1,12 @@
-# Snapshots: the design before its code
+# Snapshots as layers inside an extent
 
-**State: designed and modelled; only package A is built.** No command creates a snapshot. `spec/snapshot.pml` checks the rules; the other
-packages and all sizes below are reasoned from the source, and nothing is measured.
+This page has the design, and the decisions of the disk engine and the replicas. [Creation](snapshot-creation.md) and [transfers](snapshot-transfers.md) have those
+of controllers and clients. `spec/snapshot.pml` checked the rules before any code existed.
 
 ## The problem
 
 A live volume cannot be backed up. Three of three copies of a running PostgreSQL volume were unusable although the copy succeeded, one discard
-emptied a volume in 0.3 s, and a second site needs a full copy each time, which takes 37 days for 4 PB. There are four steps, each useful alone:
-snapshots; changed blocks, revert, clone and backup; schedules, locks and groups; mirroring. This page settles the first and outlines the others.
+emptied a volume in 0.3 s, and a second site needs a full copy each time, which takes 37 days for 4 PB.
 
 | Option | Verdict |
 |---|---|
@@ -58,133 +57,46 @@ generation's start needs a field in every request, because replicas learn genera
 A wrong guess: three searches first lost an acknowledged write. The model had acknowledged a fenced write that a synchronization had spread,
 which no replica does.
 
-## Shared declarations
+## The engine
 
-These come first, in one commit, so that the three packages can proceed independently. Each field is tagged, and its default means "no snapshot".
-
-```cpp
-// base/ids.h
-enum class Layer : uint64_t { base = 0 };
-inline constexpr Layer kHeadLimit{UINT64_MAX};
-// protocol/block.h
-struct Block { ...; Layer layer; };
-struct BlockInfo { ...; Layer layer; };
-struct ExtentSummary { ...; RetainedSummary retained; };   // digest, data blocks, corrupt blocks
-// map/volume_layers.h; VolumeRecord::layers
-enum class SnapshotState : uint8_t { pending, ready, deleting };
-struct Boundary { Layer limit; SnapshotState state; };
-struct VolumeLayers {
-  Layer head;
-  std::vector<Boundary> boundaries;              // ascending; at most 256, of which one is pending
-  bool has_boundary(Layer limit) const;
-  bool is_sealed(Layer layer) const;             // a boundary that is not pending includes it
-  bool needs_record(Layer layer, Layer next_layer) const;   // rule 9
-};
-// map/session_state.h
-struct SessionState { ...; Generation claimed_generation; };
-// protocol/storage_messages.h, range_messages.h, copy_messages.h
-struct ReplicaHeader { ...; Layer limit = kHeadLimit; };    // reads, tables and fetches
-struct ReplicaStatus { ...; bool has_boundary; Layer head_layer; };
-struct GetTableRequest { ...; bool includes_retained; };    // Response::retained_blocks
-```
-
-## Package A: engine and log
-
-Files: `src/disk/engine`, `tests/unit/engine`, `tests/simulation/scenario/observed_store.cc`, `docs/{disk-format,write-log}.md`.
-
-```cpp
-// disk/engine/layer_store.h, a base of BlockStore. Writes take the layer from Block::layer.
-virtual BlockInfo get_version_info(ExtentId, uint32_t index, Layer limit) const;
-virtual std::vector<BlockInfo> get_retained_table(ExtentId, uint32_t first_index, uint32_t count) const;
-virtual Task<Result<Block>> read_version(ExtentId, uint32_t index, Layer limit, IoPriority);
-virtual Task<std::vector<Block>> read_versions(ExtentId, std::vector<uint32_t> indices, Layer limit, IoPriority);
-virtual Task<Result<void>> write_lost_version(ExtentId, BlockInfo record, SpaceClass);
-/// Erases the records that still have these layers and versions. Needs no space.
-virtual Task<Result<void>> erase_versions(ExtentId, std::vector<BlockInfo> records);
-```
-
-| Part | Design |
+| Option for the index | Verdict |
 |---|---|
-| `version_chain` | The records of one block as a value, with the pure functions for rule 7, a limit and an erasure. Writes, replay and salvage share them. |
-| `layer_index` | Sparse, beside the unchanged head index: the layers of heads outside layer 0, and the retained records. A block without either takes today's path. |
-| Journal | `layer_change` has the block's head, a range of erased layers and at most one retained record. `checkpoint_retained` is a last stage. |
-| Slot header, superblock | The reserved `layer`; `kLayerFeature` is durable before the first such slot. |
-| Space | A write that replaces no data is a new block. Retained blocks count as used, and no hold covers them. |
-| Write log | `FrameIdentity` gets the layer. `LoggedWrites` and `Destager` supersede a frame only by rule 7. |
+| One for each extent and layer | It would reuse all code, but layers never merge: with a snapshot each minute, a read of the head would search thousands. |
+| A `std::map` of the blocks with layers, beside the index of heads | Built first. About 100 bytes for each block written after a snapshot and 64 for each retained record: 30 GB for a rewritten disk of 20 TB (calculated). A checkpoint repeated each of those heads. |
+| A mask of 64 bits for each layer in a group of 64 blocks | Simple, but 16 bytes a block once random writes have given each block its own layer |
+| **For each group, its distinct layers as varints, and an index into them in bit planes** | Chosen: 1 to 5 bytes a block, and the same bytes in a checkpoint. A lookup decodes up to 64 varints. |
 
-An index for each (extent, layer) would reuse all present code, but layers never merge: with a snapshot each minute, a head read would search thousands.
-A record that only says "write in layer L" fails too. A checkpoint is interleaved with commits, so its replay can lack the head that such a write retains.
+Retained records are plain structures of 32 bytes, so a disk of 20 TB with a fifth of its blocks retained needs 2 GB for them (calculated). Packing them is open.
 
-- `merge_request` and `count_trim_run` must not combine layers. A trim outside layer 0 takes one record for each block.
-- **Open:** `LayerIndex` is a `std::map`, of about 100 bytes for each block with layers and 64 for each retained record (calculated). Large disks
-  need a packed form, such as a table of layers for each group of 64. A checkpoint also repeats the head of such a block.
-- **Open:** `has_slot`, `get_read_error_duration` and `change_version` take only the head, and the retained table is not in slot order.
-- **Open:** once a disk has layers, `get_summary` and `get_usage` scan its frames on each call. They need running totals.
+- A journal record that only says "write in layer L" fails. A checkpoint is interleaved with commits, so its replay can lack the head that such a write retains.
 - Forty identities with layers overflow a frame's header (4,341 of 4,080 bytes), so a request of the ring has at most 36 frames.
 - The crash test found that a ring's scan dropped the layer of each intact frame. Every copy of a `Block` by its fields has that risk.
+- `get_usage` runs for every response, and first rebuilt the records of all logged blocks each time. It now does so once for each commit.
 
-## Package B: replicas, synchronization and fsck
+## What the replicas do differently from the plan
 
-Files: `src/server`, `src/protocol/{table_set,shard_messages}`, `src/tools/fsck`, `tests/simulation/scenario`, `docs/{protocol,synchronization,version-floor}.md`.
+| Plan | What was wrong with it | Now |
+|---|---|---|
+| The engine knows nothing of the map, and a reclaimer tells it what to erase. | After its last snapshot was deleted, a volume kept its head layer. Each first overwrite still needed space, so a full cluster refused it for ever, also on a reserved volume. And an erasure decided outside the engine could overtake a reversion of the record above it. | The engine reads the view's layers. A write erases its unneeded predecessors in its own journal record, and reclaiming decides when it appends. |
+| Lower the head layer at that deletion instead. | A writer would have to change its layer downwards, which the model does not cover. | Not built |
+| The tables have a second list of retained records. | A drain would copy the heads and then seek back for the rest. | One list in the order of the slots, and a limit for each block of a fetch |
+| The head is compared and fetched without a limit. | A snapshot can be taken during the copy. A client's write in the new layer then makes the head look obtained, and the version below it is never copied. | Every comparison has a limit, also on a volume without snapshots. |
+| A fetch of a reclaimed version fails the synchronization, which is repeated. | With a deletion each minute, a long copy would store lost blocks and report them. | Limits are rounded up to the next kept one at each use. |
+| Every synchronization waits for the views of its peers. | Volumes without snapshots could no longer be verified while the controllers are down. | It waits only for the revision at which a peer saw the volume's layers change. |
+| A write waits until the view has its layer. | A server that is cut off from the controllers would stall every volume at its next snapshot. | Only writes with a `client` certificate wait, as for their generation. |
+| The reclaimer is idle while the map is incomplete. | A synchronization would skip the same versions, so that protects nothing. | A merge never revives a boundary below the rebuilt head layer. |
 
-| Part | Design |
-|---|---|
-| `ShardView::find_layers` | From the volume records of heartbeats. Null for an offered entry, which then reclaims nothing and answers for no snapshot. |
-| `replica/read_service` | Passes the limit, and sets `has_boundary` after the read. Prefetched blocks already need the index's version. |
-| `replica/write_rules` | Refuses a client's layer if it is sealed, and waits for the view if it is above the head layer. The check of the stored version stays on the head. |
-| `replica/block_resolver` | The layer travels with the contents. A hole never takes `change_version`, which keeps the stored layer. |
-| `replica/version_reclaimer` (new) | Rule 9, and the lowest trim record of a block once it is at or below the floor. Paced like `trim_reclaimer`. Idle while the map is unconfirmed, recovering or incomplete. |
-| `TableSet::get_quorum(entry, index, limit)` | `list_limits(index)` returns one limit for each run of kept limits with equal answers, so the work follows the records, not the 256 boundaries. |
-| `copy/{copy_plan,block_copier,block_reversion,lost_blocks,read_back,former_copies}` | `MissingBlock` gets a limit, and each per-block set becomes a set of (index, layer). There is no second path. |
-| `scrubber`, `last_copy`, `fsck` | Include retained records. An error names its snapshots, and overwriting the block no longer clears it. |
-| Simulation | Creates and deletes snapshots, and reads each again after every fault. Each rule gets a planted bug. |
+## The sweep beside a drain and an absent server
 
-- Replicas reclaim at different times. Unequal retained digests only cause an exchange of tables, and a fetch of a reclaimed version a retry.
-- `store_zero_blocks` writes a peer's hole as zeros, which rule 12 forbids once the block has layers.
-- `Replica::retained_blocks` and `ExtentEntry::retained` already mean other things. Rename the first.
-- `floor_raiser` must not count the trim records that rule 12 keeps, or it raises the floor for ever.
-- A table can have eight times the extent's blocks, so it needs pages. Copy in slot order across layers, or a drain seeks for each snapshot.
-- A stalled table omits expired writes. Sealed layers have none, so snapshot reads need not wait for them.
+A dead writer's volume must be swept, and the sweep needs each extent at rest on three online disks. With an absent server, the snapshot therefore waited for the
+grace period of 10 minutes, and was abandoned after 85 s. A sweep that decides on the saving set would avoid all copies, but needs its own model. Instead, while a
+snapshot waits for a sweep, the volume's absent members get no grace period, and its open moves have the priority of repairs.
 
-## Package C: map, controller, client, NBD and command line
+## Simulation
 
-Files: `src/{map,controller,client,nbd,library,tools/cli}`, `src/protocol/{snapshot,ownership}_messages.h`, `tests/integration`, the remaining docs.
+Half of the seeds take snapshots. A quorum read hides one wrong replica, so the monitor also checks three copies of each snapshot's block after every step of a store.
 
-| Part | Design |
-|---|---|
-| `map/snapshots` (new) | `apply_snapshot_event(VolumeRecord&, SnapshotList&, event, Revision)`, a pure state machine like `apply_ownership_event`. Events: start, report, mark as deleting, remove. Each names the snapshot's UUID, and is idempotent. |
-| `snapshots/VOLUME` | `SnapshotList`: the limit, UUID, name, size and creation time of each. It changes in the volume record's transaction, and the disks of the first stripe group store it. |
-| `map/ownership` | Raising the generation removes the pending boundary. A claim and a session's own barrier set `claimed_generation`; the new `SnapshotBarrierEvent` does not. |
-| `services/snapshot_service` (new) | Create, list and delete, with `confirm_stored_change`. It refuses a shared volume, a reserved one without `--allow-thin`, and an extent above eight times its size. |
-| `services/snapshot_completer` (new) | A duty of the leader: applies the writer timeout (5 s), restarts aborted attempts, and finishes deletions. The list keeps an aborted request for 90 s. |
-| `WatchLayersRequest`, `ReportLayerRequest` | A long poll for each writing client thread, because reports every 2 s miss the target of 1 s. A report names the activation, the generation and the layer. |
-| `client/layer_tracker` (new) | The writer's layer, and its sent batches by layer. `Batch` takes its layer at the first send of each generation. |
-| `SessionStateMachine` | A generation above `claimed_generation` leads from `writing` to `active`, so the next write claims again. |
-| `client/snapshot_session` (new) | A read-only `VolumeSession`. `ReadView` gets the limit, and knows every version as saved. Block status uses the limit too. |
-| NBD, library, command line | `VOLUME/SNAPSHOT@UUID` as a read-only export, under the volume's access rights. `evac snapshot create`, `list`, `delete` and `uri` come last. |
-| Placement, `status`, metrics, web page | Count stored bytes, not the extent's size, and show the retained bytes. |
+Its first 320 seeds found one wrong answer, in four runs. The client sends a slow request to further controllers. One of those copies of a creation
+arrived after the snapshot had been created and deleted, and created it again: the same UUID had other contents. The record now keeps the UUIDs of its last 16 deleted snapshots.
 
-- **The sweep waits for moving and degraded extents,** so a dead writer during a drain or an outage delays a snapshot until their cutovers. The target of 90 s needs
-  those moves to go first, or a sweep that decides on the saving set. The second needs its own model.
-- A claim that only renews the generation must not raise `last_claim` for nothing, nor wait for a fence again. `spec/ownership.pml` needs that step.
-- `volume_lineage` must merge boundaries across rebuilds. A deletion wins, and so does the higher head layer.
-- After a rebuild has lost a layer, its predecessors stay until the next snapshot. A rebuild can raise the head layer to the highest that a disk reports.
-- A block's first overwrite in a layer can get `ENOSPC`, and reservations do not cover it. `docs/promises.md` and `docs/capacity.md` say the opposite today.
-  The space lease must treat that write as a new block. No snapshot is ever deleted for space.
-- A trim may skip a hole only at the head, as today. A snapshot keeps its size when the volume grows.
-
-Order: the shared declarations; A, B and C in parallel; the simulation on idle volumes, then with writers; the commands.
-
-## Steps 2 to 4
-
-| Step | Outline |
-|---|---|
-| 2. Changed blocks | Compare the versions at two limits, from a read quorum. There is no bitmap to invalidate. A ballot or a floor can add an unchanged block, and nothing omits a changed one. Export as `qemu:dirty-bitmap:BASE`. |
-| 2. Revert, clone, restore | One transfer: mark the target `partial`, fence and settle it, copy what changed **on either side** since the newest common snapshot UUID, trims included, take the snapshot, clear the mark. After a crash, repeat it. |
-| 2. Backup | The same transfer to a qcow2 chain through `qemu-nbd`, with checksums beside each file, and a rename at the end. A hold keeps the base. `qemu-img convert` with `x-dirty-bitmap` exits 0 with a wrong image, so it cannot be the tool. |
-| 3. Schedules and locks | The leader expires by age, never by count, and never the newest snapshot. Time is one counter that the leader advances, so a clock step expires nothing. A lock only grows, and also blocks a purge. |
-| 3. Groups | One commit for up to 16 volumes. Each writer pauses all writes of the new layer, even resent ones, until all have switched; after 100 ms the attempt is aborted. |
-| 4. Mirror | The second cluster pulls with the same transfer and a `reader` certificate. Promotion reverts to the last complete snapshot. Failback mirrors in reverse, after a snapshot of the divergent writes. |
-
-The Spin model covers none of these steps. Left out: shared volumes, whose failed writes nothing settles; copy-on-write clones; instant revert;
-synchronous mirroring; automatic failover.
+Left out: shared volumes, whose failed writes nothing settles; copy-on-write clones; instant revert; synchronous mirroring; automatic failover.

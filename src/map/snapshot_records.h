@@ -120,6 +120,9 @@ struct SnapshotCatalog {
   /// Above the map's revision before the latest change of `group`, the set of `policies`, or the
   /// volume's transfer or role.
   Revision settings_revision = Revision::none;
+  /// Of the latest deleted snapshots, oldest first. A delayed retry of the request for one of them
+  /// would otherwise give its UUID to other contents.
+  std::vector<Uuid> deleted_uuids;
   UnknownFields unknown_fields;
 };
 

@@ -90,6 +90,7 @@ VolumeRecord omit_snapshot_details(const VolumeRecord& volume) {
   VolumeRecord record = volume;
   record.snapshots.records.clear();
   record.snapshots.policies.clear();
+  record.snapshots.deleted_uuids.clear();
   return record;
 }
 
@@ -150,6 +151,14 @@ void remove_snapshots(VolumeRecord& volume, const std::vector<Layer>& limits) {
   const auto is_removed = [&](const auto& element) {
     return std::ranges::count(limits, element.limit) > 0;
   };
+  // A retry ends with its connection, so only the latest deletions can meet one.
+  constexpr size_t kMaximumDeletedCount = 16;
+  std::vector<Uuid>& deleted_uuids = volume.snapshots.deleted_uuids;
+  for (const SnapshotRecord& snapshot : volume.snapshots.records) {
+    if (!is_removed(snapshot)) continue;
+    if (deleted_uuids.size() == kMaximumDeletedCount) deleted_uuids.erase(deleted_uuids.begin());
+    deleted_uuids.push_back(snapshot.uuid);
+  }
   std::erase_if(volume.layers.boundaries, is_removed);
   std::erase_if(volume.snapshots.records, is_removed);
 }

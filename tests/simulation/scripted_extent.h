@@ -21,7 +21,8 @@ class ScriptedExtentTest : public ScriptedClusterTest {
   template <typename Request>
   Task<Result<typename Request::Response>> call_replica(VolumeClient& client, DiskId disk,
                                                         Generation generation, Request request) {
-    request.header = {disk, extent, map.find_entry(extent)->epoch, map.get_revision(), generation};
+    request.header = {disk,       extent, map.find_entry(extent)->epoch, map.get_revision(),
+                      generation, {},     request.header.limit};
     RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
     co_return co_await connection.call(request);
   }

@@ -42,6 +42,7 @@ struct Progress {
   std::atomic<uint64_t> cutover_count;
   std::atomic<uint64_t> floor_count;
   std::atomic<uint64_t> migration_count;
+  std::atomic<uint64_t> snapshot_count;
   std::atomic<uint64_t> virtual_milliseconds;
   std::array<std::atomic<uint64_t>, kMaximumJobCount> running_seeds;
 };
@@ -74,6 +75,7 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   progress.cutover_count += result.cutover_count;
   progress.floor_count += result.floor_count;
   progress.migration_count += result.migration_count;
+  progress.snapshot_count += result.snapshot_count;
   progress.virtual_milliseconds += result.virtual_milliseconds;
   if (!result.failure) {
     ++progress.passed_count;
@@ -103,11 +105,12 @@ void print_summary(const Progress& progress) {
   rusage usage{};
   ::getrusage(RUSAGE_CHILDREN, &usage);
   fmt::print(
-      "passed={} failed={} requests={} cutovers={} floors={} migrations={} virtual_seconds={} "
-      "cpu_seconds={}\n",
+      "passed={} failed={} requests={} cutovers={} floors={} migrations={} snapshots={} "
+      "virtual_seconds={} cpu_seconds={}\n",
       progress.passed_count.load(), progress.failed_count.load(), progress.request_count.load(),
       progress.cutover_count.load(), progress.floor_count.load(), progress.migration_count.load(),
-      progress.virtual_milliseconds / 1000, usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
+      progress.snapshot_count.load(), progress.virtual_milliseconds / 1000,
+      usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
 }
 
 int run_seeds(const Options& options) {

@@ -71,6 +71,10 @@ class FleetFixture : public testing::Test {
     store_.apply_change(encode_record(make_volume_key(kVolume), volume));
   }
 
+  void set_volume(const VolumeRecord& volume) {
+    store_.apply_change(encode_record(make_volume_key(volume.id), volume));
+  }
+
   void change_disk(uint32_t number, auto change) {
     DiskRecord record = fleet.get_disk(DiskId{number}).record;
     change(record);

@@ -142,7 +142,7 @@ Task<std::vector<ExtentId>> MoveScheduler::collect_candidates() {
 
 /// An extent can be queued more than once; start_moves checks each element again.
 Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
-  if (have_conditions_changed) cancel_outdated_moves();
+  cancel_outdated_moves(have_conditions_changed);
   const TimePoint now = get_now();
   const bool renews_budgets = have_conditions_changed || now >= budget_renewal_time_;
   std::vector<ExtentId> candidates = co_await collect_candidates();
@@ -229,10 +229,13 @@ bool MoveScheduler::is_outdated(ExtentId extent, const ExtentMove& move) const {
   return classify(extent) != move.get_urgency() || !move.is_plan_valid();
 }
 
-void MoveScheduler::cancel_outdated_moves() {
+void MoveScheduler::cancel_outdated_moves(bool have_conditions_changed) {
   std::vector<ExtentId> outdated;
   for (const auto& [extent, running] : moves_) {
-    if (is_outdated(extent, running->move)) outdated.push_back(extent);
+    if ((have_conditions_changed || is_sweep_awaited(controller_.get_map(), extent.volume)) &&
+        is_outdated(extent, running->move)) {
+      outdated.push_back(extent);
+    }
   }
   for (const ExtentId extent : outdated) erase_move(extent);
 }

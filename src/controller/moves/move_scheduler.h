@@ -65,7 +65,7 @@ class MoveScheduler {
   void renew_budgets();
   bool queue_changed_disks();
   bool is_outdated(ExtentId extent, const ExtentMove& move) const;
-  void cancel_outdated_moves();
+  void cancel_outdated_moves(bool have_conditions_changed);
   Task<bool> is_thread_saturated() const;
   void start_moves();
   void start_move(ExtentId extent, Urgency urgency);

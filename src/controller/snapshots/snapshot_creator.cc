@@ -20,8 +20,10 @@ constexpr Duration kMaximumRetention = std::chrono::days(36500);
 constexpr Duration kDisconnectionCheckInterval = 1s;
 
 bool has_requested_snapshot(const VolumeRecord& volume, size_t member_index, Uuid id) {
+  const Uuid uuid = compute_snapshot_uuid(id, member_index);
   return (volume.snapshots.creation && volume.snapshots.creation->id == id) ||
-         find_snapshot(volume, compute_snapshot_uuid(id, member_index)) != nullptr;
+         find_snapshot(volume, uuid) != nullptr ||
+         std::ranges::count(volume.snapshots.deleted_uuids, uuid) > 0;
 }
 
 Task<Result<void>> check_extent_growth(ControllerState& controller, const VolumeRecord& volume) {

@@ -148,11 +148,12 @@ std::optional<CheckpointCursor> CheckpointBuilder::append_layer_records(BlockKey
     const VersionChain chain = get_latest_chain_ ? get_latest_chain_(*key) : index_.get_chain(*key);
     record.layer_changes.push_back({.index = key->index});
     for (const StoredVersion& stored : get_retained_versions(chain)) {
-      if (count++ % kMaximumLayerRecords == 0 && count > 1) {
+      if (count > 0 && count % kMaximumLayerRecords == 0) {
         append_record_(record);
         record.layer_changes = {{.index = key->index}};
       }
       record.layer_changes.back().retained.push_back(LayerRecord::encode(stored));
+      ++count;
     }
     const bool has_trim = !chain.empty() && chain.back().entry.is_trim_record();
     if (has_trim) record.layer_changes.back().head = encode_head(chain);

@@ -1,10 +1,13 @@
 #include "tools/fsck/cluster_check.h"
 
+#include <fmt/ranges.h>
+
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "map/volume_layout.h"
 #include "protocol/admin_messages.h"
 #include "protocol/recovery_messages.h"
+#include "protocol/snapshot_messages.h"
 #include "protocol/table_set.h"
 #include "protocol/trash_messages.h"
 #include "runtime/semaphore.h"
@@ -38,6 +41,10 @@ class ClusterChecker {
     if (!response && !(co_await check_map_status()).value_or(true)) co_return report_;
     auto listing = EVAC_CO_TRY(std::move(response));
     const auto trash = EVAC_CO_TRY(co_await controllers_.call(ListTrashRequest{}));
+    for (VolumeRecord& volume :
+         EVAC_CO_TRY(co_await controllers_.call(ListSnapshotsRequest{})).volumes) {
+      snapshots_[volume.id] = std::move(volume.snapshots.records);
+    }
     listing.volumes.insert(listing.volumes.end(), trash.begin(), trash.end());
     const auto disks = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{})).disks;
     if (disks.empty()) {
@@ -251,9 +258,27 @@ class ClusterChecker {
     co_return std::nullopt;
   }
 
+  /// Names the block of `address`, and the snapshots that read the same record of `table`.
+  std::string describe_block(const VolumeRecord& volume, ExtentId extent,
+                             const TableSet::Table& table, VersionAddress address) {
+    std::vector<std::string_view> names;
+    const Layer layer = table.get_block(address.index, address.limit).layer;
+    for (const SnapshotRecord& snapshot : snapshots_[volume.id]) {
+      if (snapshot.limit >= address.limit &&
+          table.get_block(address.index, snapshot.limit).layer == layer) {
+        names.push_back(snapshot.name);
+      }
+    }
+    const bool is_head = table.get_block(address.index).layer == layer;
+    const std::string_view preposition = is_head ? " and snapshots " : " in snapshots ";
+    return fmt::format(
+        "volume '{}' block={}{}{}", volume.name,
+        VolumeLayout(cluster_, volume).get_block_number({extent.index, address.index}),
+        names.empty() ? "" : preposition, fmt::join(names, ", "));
+  }
+
   void report_extent(const VolumeRecord& volume, ExtentId extent, const ReplicaRound& round,
                      const TableSet& before, const TableSet& after, const Damage& damage) {
-    const VolumeLayout layout(cluster_, volume);
     for (const ReplicaRound::Failure& failure : round.get_failures()) {
       const bool is_full = failure.error.code == ErrorCode::no_space;
       add_error(fmt::format(
@@ -263,9 +288,12 @@ class ClusterChecker {
           failure.error.message));
     }
     for (const auto& [disk, addresses] : damage) {
-      for (const auto [index, layer] : addresses) {
-        add_error(fmt::format("volume '{}' block={}: the copy on {} is corrupt", volume.name,
-                              layout.get_block_number({extent.index, index}), disk));
+      const auto table = before.get_tables().find(disk);
+      const TableSet::Table no_table;
+      for (const VersionAddress address : addresses) {
+        const std::string block = describe_block(
+            volume, extent, table != before.get_tables().end() ? table->second : no_table, address);
+        add_error(fmt::format("{}: the copy on {} is corrupt", block, disk));
       }
     }
     size_t min_copies = after.get_tables().size();
@@ -288,8 +316,11 @@ class ClusterChecker {
       min_copies = std::min(min_copies, copy_count);
       if (round.get_failures().empty() &&
           count_copies(after, {}, address, version) < kReplicaCount) {
-        add_error(fmt::format("volume '{}' block={}: version={} has only {} copies", volume.name,
-                              layout.get_block_number({extent.index, address.index}), version,
+        const auto holder = std::ranges::find_if(before.get_tables(), [&](const auto& element) {
+          return element.second.get_block(address.index, address.limit).version >= version;
+        });
+        add_error(fmt::format("{}: version={} has only {} copies",
+                              describe_block(volume, extent, holder->second, address), version,
                               copy_count));
       }
     }
@@ -361,6 +392,7 @@ class ClusterChecker {
   RpcClientPool& connections_;
   DiskDirectory directory_;
   ClusterRecord cluster_;
+  std::map<VolumeId, std::vector<SnapshotRecord>> snapshots_;
   size_t concurrency_ = 0;
   Semaphore table_permits_{1};
   size_t error_count_ = 0;

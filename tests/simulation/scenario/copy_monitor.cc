@@ -56,6 +56,19 @@ std::optional<Version> CopyMonitor::find_first_version(BlockAddress address, Wri
   return find_write_version(block->second, id, Duration::max());
 }
 
+void CopyMonitor::record_snapshot_block(BlockAddress address, Layer limit,
+                                        const BlockValue& value) {
+  BlockRecord& block = blocks_[address];
+  block.snapshot_values[limit] = value;
+  check_block(address, block);
+}
+
+void CopyMonitor::remove_snapshot(VolumeId volume, Layer limit) {
+  for (auto& [address, block] : blocks_) {
+    if (address.extent.volume == volume) block.snapshot_values.erase(limit);
+  }
+}
+
 void CopyMonitor::remove_volume(VolumeId volume) {
   deleted_volumes_.insert(volume);
   std::erase_if(blocks_, [&](const auto& block) { return block.first.extent.volume == volume; });
@@ -79,6 +92,9 @@ void CopyMonitor::record_data_loss(Uuid disk) {
 bool CopyMonitor::is_fully_replicated() {
   for (const auto& [address, block] : blocks_) {
     if (count_copies(address, block.acknowledged_version, false) < kReplicaCount) return false;
+    for (const auto& [limit, value] : block.snapshot_values) {
+      if (count_snapshot_copies(address, limit, false) < kReplicaCount) return false;
+    }
   }
   return true;
 }
@@ -103,11 +119,29 @@ Result<void> CopyMonitor::check_space() const {
       if (entry == nullptr || !entry->has_member(id)) {
         return make_error(ErrorCode::no_space, "{} holds extent={} outside the map", id, extent);
       }
+      EVAC_TRY(check_retained_versions(id, *store, extent));
       expected_bytes += store->get_summary(extent).count_stored_blocks() * kBlockSize;
     }
     if (store->get_usage().used_bytes != expected_bytes) {
       return make_error(ErrorCode::no_space, "{} has used_bytes={}, expected={}", id,
                         store->get_usage().used_bytes, expected_bytes);
+    }
+  }
+  return {};
+}
+
+Result<void> CopyMonitor::check_retained_versions(DiskId id, const BlockStore& store,
+                                                  ExtentId extent) const {
+  const VolumeRecord* const volume = map_.find_volume(extent.volume);
+  if (volume == nullptr) return {};
+  for (const BlockInfo& record : store.get_record_table(extent, 0, UINT32_MAX)) {
+    const auto reads_record = [&](Layer limit) {
+      return store.get_version_info(extent, record.index, limit).version == record.version;
+    };
+    if (!reads_record(kHeadLimit) &&
+        std::ranges::none_of(volume->layers.boundaries, reads_record, &Boundary::limit)) {
+      return make_error(ErrorCode::no_space, "no snapshot reads version={} of {} on {}",
+                        record.version, format_block({extent, record.index}), id);
     }
   }
   return {};
@@ -253,7 +287,37 @@ size_t CopyMonitor::count_copies(BlockAddress address, Version version, bool cou
   return copy_count;
 }
 
+size_t CopyMonitor::count_snapshot_copies(BlockAddress address, Layer limit,
+                                          bool counts_exempt) const {
+  const BlockRecord& block = blocks_.at(address);
+  const FoundEntry entry = map_.find_entry(address.extent);
+  if (entry == nullptr) return 0;
+  size_t copy_count = std::ranges::count_if(
+      disks_, [&](const auto& disk) { return counts_exempt && disk.second.exempt_versions; });
+  for (const DiskId id : entry->get_members()) {
+    const DiskContents& disk = disks_.at(map_.get_disks().at(id).uuid);
+    if (disk.is_lost || (disk.exempt_versions && counts_exempt)) continue;
+    if (disk.store == nullptr) {
+      ++copy_count;
+      continue;
+    }
+    const BlockInfo stored = disk.store->get_version_info(address.extent, address.index, limit);
+    if (stored.state == BlockState::corrupt) continue;
+    const BlockValue value =
+        stored.state == BlockState::zero ? BlockValue{} : block.versions.at(stored.version).value;
+    if (value == block.snapshot_values.at(limit)) ++copy_count;
+  }
+  return copy_count;
+}
+
 void CopyMonitor::check_block(BlockAddress address, BlockRecord& block) {
+  for (const auto& [limit, value] : block.snapshot_values) {
+    if (const size_t count = count_snapshot_copies(address, limit, true); count < kReplicaCount) {
+      simulator_.report_failure(
+          fmt::format("a snapshot's block has copy_count={}, expected=3: {} limit={} value={}",
+                      count, format_block(address), limit, value));
+    }
+  }
   const size_t copy_count = count_copies(address, block.acknowledged_version, true);
   if (copy_count >= kReplicaCount) return;
   simulator_.report_failure(

@@ -35,6 +35,9 @@ class CopyMonitor : public StoreObserver {
   /// Checks that each write in `history`, of a shared volume, has a higher version than every write
   /// that had ended or reached a store before it started.
   Result<void> check_write_order(BlockAddress address, const std::deque<Operation>& history) const;
+  /// From now on, three disks must hold `value` at `limit`, until remove_snapshot.
+  void record_snapshot_block(BlockAddress address, Layer limit, const BlockValue& value);
+  void remove_snapshot(VolumeId volume, Layer limit);
   void remove_volume(VolumeId volume);
   void check_all_blocks();
 
@@ -73,6 +76,8 @@ class CopyMonitor : public StoreObserver {
   struct BlockRecord {
     std::map<Version, WrittenVersion> versions = {{Version{}, {0s, {}, Duration::max()}}};
     Version acknowledged_version;
+    /// By limit.
+    std::map<Layer, BlockValue> snapshot_values;
   };
   struct DiskContents {
     /// Null while the disk is closed.
@@ -95,6 +100,9 @@ class CopyMonitor : public StoreObserver {
                       const std::optional<BlockValue>& value);
   void update_exempt_versions(DiskContents& disk);
   size_t count_copies(BlockAddress address, Version version, bool counts_exempt);
+  /// Every exempt disk and every closed member counts as a copy if `counts_exempt` is set.
+  size_t count_snapshot_copies(BlockAddress address, Layer limit, bool counts_exempt) const;
+  Result<void> check_retained_versions(DiskId id, const BlockStore& store, ExtentId extent) const;
   void check_block(BlockAddress address, BlockRecord& block);
 
   Simulator& simulator_;

@@ -53,6 +53,11 @@ Task<void> create_fault(FaultKind kind, ProcessFaults& processes, DiskFaults& di
   std::unreachable();
 }
 
+Task<void> run_fault(Testbed& testbed, Task<void> fault) {
+  co_await fault;
+  testbed.snapshots.record_fault_end();
+}
+
 /// Most of virtual time is idle, so faults are aimed at bursts of requests and at map changes.
 Task<void> wait_for_next_fault(Testbed& testbed) {
   Simulator& simulator = testbed.simulator;
@@ -81,9 +86,9 @@ Task<void> inject_random_faults(Testbed& testbed, ControllerClient& controllers)
     co_await wait_for_next_fault(testbed);
     const FaultKind kind = testbed.simulator.draw_element(testbed.plan.fault_kinds);
     if (kind < FaultKind::kill_disk) {
-      process_tasks.spawn(create_fault(kind, processes, disks));
+      process_tasks.spawn(run_fault(testbed, create_fault(kind, processes, disks)));
     } else if (disk_task.is_empty()) {
-      disk_task.spawn(create_fault(kind, processes, disks));
+      disk_task.spawn(run_fault(testbed, create_fault(kind, processes, disks)));
     }
   }
 }

@@ -39,10 +39,13 @@ class Supervisor {
     EVAC_CO_TRY(co_await wait_until_success("recovery", &Supervisor::check_recovery));
     testbed_.workload.require_success();
     co_await sleep_for(3 * testbed_.plan.burst_period);
+    EVAC_CO_TRY(co_await testbed_.snapshots.replace_snapshot(network_));
     EVAC_CO_TRY(co_await wait_until_success("stop of clients", &Supervisor::check_clients_stopped));
     // The verification rewrites every block, which would hide the damage that remains.
     EVAC_CO_TRY(co_await wait_until_success("cleanup", &Supervisor::check_final_state));
+    EVAC_CO_TRY(co_await testbed_.snapshots.verify_snapshots(network_));
     co_await testbed_.workload.verify_volumes(network_);
+    EVAC_CO_TRY(co_await testbed_.snapshots.verify_snapshots(network_));
     co_return co_await wait_until_success("cleanup", &Supervisor::check_final_state);
   }
 
@@ -68,6 +71,7 @@ class Supervisor {
     TaskScope tasks;
     tasks.spawn(inject_random_faults(testbed_, controllers_));
     tasks.spawn(actions_.run_random_actions());
+    tasks.spawn(testbed_.snapshots.run_operator(network_));
     testbed_.monitor.force_reclamation(testbed_.plan.is_reclamation_forced);
     co_await sleep_for(testbed_.plan.fault_phase);
     testbed_.monitor.force_reclamation(false);
@@ -171,13 +175,14 @@ ScenarioResult run_scenario(uint64_t seed, bool keeps_long_requests) {
   uint64_t cutover_count = 0;
   for (const auto& [key, totals] : testbed.map.get_totals()) cutover_count += totals.cutover_count;
   // A wrong answer is the more informative failure, so it takes precedence.
-  const Result<void> histories = testbed.workload.check_histories();
+  const Result<void> histories = testbed.workload.check_histories(testbed.snapshots.list_reads());
   return {.failure = histories ? simulator.get_failure() : histories.error().message,
           .trace_hash = simulator.get_trace_hash(),
           .request_count = testbed.workload.get_successful_count(),
           .cutover_count = cutover_count,
           .floor_count = testbed.monitor.get_floor_count(),
           .migration_count = testbed.workload.get_migration_count(),
+          .snapshot_count = testbed.snapshots.count_ready_snapshots(),
           .virtual_milliseconds = static_cast<uint64_t>(simulator.get_elapsed() / 1ms)};
 }
 

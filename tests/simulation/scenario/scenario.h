@@ -14,6 +14,7 @@ struct ScenarioResult {
   uint64_t cutover_count = 0;
   uint64_t floor_count = 0;
   uint64_t migration_count = 0;
+  uint64_t snapshot_count = 0;
   uint64_t virtual_milliseconds = 0;
 };
 

@@ -72,6 +72,18 @@ std::vector<FaultKind> draw_fault_kinds(Simulator& simulator) {
   return kinds;
 }
 
+void add_snapshots(Simulator& simulator, ScenarioPlan& plan) {
+  // Without snapshots, a disk holds three volumes of the largest size.
+  constexpr size_t kDiskBlockCount = 72;
+  const size_t disk_multiple = plan.filler_block_count == 0 ? 2 : 1;
+  plan.layout.disk_size *= disk_multiple;
+  plan.maximum_snapshot_count =
+      std::min(draw_option<size_t>(simulator, {1, 3, 6}),
+               disk_multiple * kDiskBlockCount / plan.volume_block_count - 3);
+  plan.snapshot_interval = plan.fault_phase / draw_option(simulator, {5, 15, 40});
+  plan.snapshot_writer_timeout = draw_option<Duration>(simulator, {100ms, 1s, 5s});
+}
+
 }  // namespace
 
 ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
@@ -124,6 +136,7 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
     plan.fault_interval = plan.fault_phase / draw_option(simulator, {2, 4, 10});
     plan.maximum_fault_duration = plan.fault_phase;
   }
+  if (seed % 2 == 1) add_snapshots(simulator, plan);
   return plan;
 }
 

@@ -69,6 +69,11 @@ struct ScenarioPlan {
   std::vector<FaultKind> fault_kinds;
   /// During the faults, version floors replace the trim records as fast as they can.
   bool is_reclamation_forced = false;
+
+  /// Of all volumes together. It is 0 for even seeds.
+  size_t maximum_snapshot_count = 0;
+  Duration snapshot_interval{};
+  Duration snapshot_writer_timeout{};
 };
 
 /// From this seed on, a fault can outlast the I/O timeout and the expiry of an absent owner.

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 namespace evac::simulation {
 
 namespace {
@@ -33,12 +35,22 @@ void log_change(const MapState& before, const KeyValue& change, Revision revisio
                 disk.shard_instance);
   } else if (change.value && change.key.starts_with(kVolumePrefix)) {
     const VolumeRecord volume = *decode_record<VolumeRecord>(*change.value);
-    log_message(LogLevel::debug, "revision={} volume={} name={} state={} generation={}", revision,
-                volume.id, volume.name, std::to_underlying(volume.state), volume.generation);
+    log_message(
+        LogLevel::debug,
+        "revision={} volume={} name={} state={} generation={} settled={} head_layer={} limits={}",
+        revision, volume.id, volume.name, std::to_underlying(volume.state), volume.generation,
+        volume.settled_generation, volume.layers.head,
+        std::views::transform(volume.layers.boundaries, &Boundary::limit));
   } else if (change.key != kLeaderKey) {
     log_message(LogLevel::debug, "revision={} key={} is_deleted={}", revision, change.key,
                 !change.value);
   }
+}
+
+Task<void> run_client(Testbed& testbed, Network& network, size_t index) {
+  TaskScope reader;
+  if (testbed.plan.maximum_snapshot_count > 0) reader.spawn(testbed.snapshots.run_reader(network));
+  co_await testbed.workload.run_client(network, index);
 }
 
 }  // namespace
@@ -54,12 +66,13 @@ Testbed::Testbed(uint64_t seed)
                 image_uuids[slot.image] = store->get_uuid();
                 return create_observed_store(std::move(store), monitor);
               }),
-      workload(simulator, plan, map, monitor, cluster.get_controller_addresses()) {
+      workload(simulator, plan, map, monitor, cluster.get_controller_addresses()),
+      snapshots(simulator, plan, map, monitor, workload, cluster.get_controller_addresses()) {
   database.add_observer(std::bind_front(&Testbed::observe_commit, this));
   for (size_t index = 0; index < plan.client_count; ++index) {
     clients.emplace_back(
         simulator, fabric, fmt::format("client-{}", index),
-        [this, index](Network& network) { return workload.run_client(network, index); });
+        [this, index](Network& network) { return run_client(*this, network, index); });
   }
 }
 
@@ -79,6 +92,7 @@ void Testbed::observe_commit(const std::vector<KeyValue>& changes, Revision revi
     }
   }
   workload.observe_commit();
+  snapshots.observe_commit();
   map_changed.notify_all();
 
   DiskList removed_disks;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/scenario/workload.h"
+#include "simulation/scenario/snapshot_workload.h"
 
 namespace evac::simulation {
 
@@ -30,6 +30,7 @@ struct Testbed {
   std::map<std::shared_ptr<MemoryDisk>, Uuid> image_uuids;
   SimulatedCluster cluster;
   Workload workload;
+  SnapshotWorkload snapshots;
   std::deque<Machine> clients;
 };
 

@@ -288,10 +288,12 @@ Task<void> Workload::verify_volumes(Network& network) {
 
 void Workload::observe_commit() { ownership_.observe_commit(); }
 
-Result<void> Workload::check_histories() const {
+Result<void> Workload::check_histories(ExtraReads extra_reads) const {
   for (const TestVolume& volume : volumes_) {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
-      Result<void> result = check_linearizability({history.begin(), history.end()});
+      std::vector<Operation>& operations = extra_reads[{volume.record.id, block}];
+      operations.insert(operations.begin(), history.begin(), history.end());
+      Result<void> result = check_linearizability(std::move(operations));
       if (result && volume.record.is_shared) {
         result = monitor_.check_write_order(get_address(volume, block), history);
       }

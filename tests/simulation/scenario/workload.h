@@ -38,6 +38,9 @@ struct TestVolume {
 /// The clients' requests and their recorded history.
 class Workload {
  public:
+  /// By volume and block.
+  using ExtraReads = std::map<std::pair<VolumeId, size_t>, std::vector<Operation>>;
+
   Workload(Simulator& simulator, const ScenarioPlan& plan, const MapState& map,
            CopyMonitor& monitor, std::vector<std::string> controllers)
       : simulator_(simulator),
@@ -55,6 +58,7 @@ class Workload {
   void require_success() { is_success_required_ = true; }
   /// Starts no further random requests. Returns whether all earlier ones have ended.
   bool try_stopping();
+  bool is_stopping() const { return is_stopping_; }
   /// Reads, writes and rereads every block through a new client.
   Task<void> verify_volumes(Network& network);
 
@@ -65,7 +69,9 @@ class Workload {
     report_recovery_time_ =
         simulator_.get_elapsed() + plan_.maximum_fault_duration + 2 * kReportLifetime;
   }
-  Result<void> check_histories() const;
+  BlockAddress get_address(const TestVolume& volume, size_t block) const;
+  /// `extra_reads` must be linearizable together with the requests.
+  Result<void> check_histories(ExtraReads extra_reads) const;
   uint64_t get_successful_count() const { return successful_count_; }
   /// Returns the number of migrations after which the guest has written.
   uint64_t get_migration_count() const { return migration_count_; }
@@ -96,7 +102,6 @@ class Workload {
   Task<void> scan_volume(Session& session);
   Request draw_request(const TestVolume& volume, bool is_write);
   Task<Result<void>> execute_request(Session& session, Request request);
-  BlockAddress get_address(const TestVolume& volume, size_t block) const;
   void check_error(Session& session, const Request& request, const Error& error,
                    bool is_success_required);
   Task<Result<void>> execute_read(Session& session, uint64_t offset, uint64_t length,

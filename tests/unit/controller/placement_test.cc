@@ -61,6 +61,20 @@ TEST_F(PlacementTest, PlannedMoveTakesNoFlaggedFullOrSameRackDisk) {
   EXPECT_EQ(choose_drain_set(), entry.current);
 }
 
+TEST_F(PlacementTest, OpenDrainThatASnapshotWaitsForHasThePriorityOfARepair) {
+  add_disks(5);
+  flag_disk(1);
+  entry = entry.start_transition(make_set(2, 3, 4));
+  VolumeRecord volume = *get_map().find_volume(kVolume);
+  volume.snapshots.creation.emplace();
+  set_volume(volume);
+  EXPECT_EQ(classify_entry().value_or(Urgency()).priority, IoPriority::evacuation);
+  volume.generation = Generation{5};
+  set_volume(volume);
+  EXPECT_EQ(classify_entry().value_or(Urgency()).priority, IoPriority::repair);
+  EXPECT_EQ(find_move_kind(), MoveKind::drain);
+}
+
 TEST_F(PlacementTest, PrefersTargetWithFewerCopiesInProgressThenLowerFill) {
   add_disks(5);
   flag_disk(1);
