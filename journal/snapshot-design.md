@@ -99,4 +99,12 @@ Half of the seeds take snapshots. A quorum read hides one wrong replica, so the 
 Its first 320 seeds found one wrong answer, in four runs. The client sends a slow request to further controllers. One of those copies of a creation
 arrived after the snapshot had been created and deleted, and created it again: the same UUID had other contents. The record now keeps the UUIDs of its last 16 deleted snapshots.
 
+## An accepted loss
+
+**Found by** a fault test on real processes. After `evac volume accept-loss`, the earlier snapshots stayed ready and read zeros in the lost extents. As bases they made that silent:
+a failback copied only the changes since the common snapshot, and exited 0 with zeros where the other site had the data.
+
+Deleting those snapshots would break locks, and give up all their other extents. A mark that only clients check would miss a snapshot that is open already. So the volume's layers
+list the lost extents, and the replicas, which get that list with their new entries, fail the reads. `SnapshotLossTest` covers both ways to accept a loss.
+
 Left out: shared volumes, whose failed writes nothing settles; copy-on-write clones; instant revert; synchronous mirroring; automatic failover.

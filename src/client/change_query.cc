@@ -31,6 +31,7 @@ Task<Result<std::vector<BlockChange>>> attempt_change_query(ReplicaRound& round,
   }
   std::vector<BlockChange> changes(count, BlockChange::none);
   for (const TableSet::Table* voter : voters) {
+    if (voter->response.has_lost_base) co_return std::vector(count, BlockChange::data);
     for (const BlockInfo& block : voter->response.blocks) {
       if (block.index - first_index >= count) continue;
       // If the voters disagree, a read decides.

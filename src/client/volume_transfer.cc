@@ -171,7 +171,15 @@ Task<Result<void>> revert_to_snapshot(
     std::string command, std::function<TransferProgress(const std::string&)> make_progress) {
   std::vector<std::pair<std::shared_ptr<Volume>, TransferTarget>> transfers;
   for (const VolumeRecord& volume : volumes) {
-    const Uuid uuid = EVAC_CO_TRY(find_ready_snapshot(volume, snapshot_name)).uuid;
+    const SnapshotRecord snapshot = EVAC_CO_TRY(find_ready_snapshot(volume, snapshot_name));
+    // The volume would stay partial.
+    if (volume.layers.has_loss(snapshot.limit)) {
+      co_return make_error(ErrorCode::corrupt,
+                           "snapshot '{}/{}' lacks the data that `evac volume accept-loss` has "
+                           "given up; restore a backup, or copy the other ranges from its export",
+                           volume.name, snapshot_name);
+    }
+    const Uuid uuid = snapshot.uuid;
     std::shared_ptr<Volume> source = EVAC_CO_TRY(
         co_await client.open_volume(volume.name + '/' + snapshot_name, {.volume_uuid = uuid}));
     TransferTarget target =

@@ -36,7 +36,7 @@ void merge_missed_snapshots(VolumeRecord& volume, const VolumeRecord& copy,
   if (!has_had_writer && copy.layers.head > volume.layers.head) {
     abandon_snapshot_creation(volume);
     for (const SnapshotRecord& snapshot : list_ready_snapshots(copy)) {
-      if (snapshot.limit < volume.layers.head) continue;
+      if (snapshot.limit < volume.layers.head || copy.layers.has_loss(snapshot.limit)) continue;
       volume.layers.boundaries.push_back({snapshot.limit, SnapshotState::ready});
       volume.snapshots.records.push_back(snapshot);
     }

@@ -161,6 +161,7 @@ void remove_snapshots(VolumeRecord& volume, const std::vector<Layer>& limits) {
   }
   std::erase_if(volume.layers.boundaries, is_removed);
   std::erase_if(volume.snapshots.records, is_removed);
+  volume.layers.erase_unused_losses();
 }
 
 Result<void> lock_snapshot(VolumeRecord& volume, Uuid uuid, RetentionTime end_time) {

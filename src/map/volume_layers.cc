@@ -20,4 +20,23 @@ Layer VolumeLayers::round_up_limit(Layer layer) const {
   return first != boundaries.end() ? first->limit : std::max(head, layer);
 }
 
+bool VolumeLayers::record_loss(uint32_t extent_index) {
+  if (boundaries.empty() || has_loss(boundaries.back().limit, extent_index)) return false;
+  std::erase_if(losses, [&](const ExtentLoss& loss) { return loss.extent_index == extent_index; });
+  losses.push_back({extent_index, head});
+  return true;
+}
+
+bool VolumeLayers::has_loss(Layer limit, std::optional<uint32_t> extent_index) const {
+  return std::ranges::any_of(losses, [&](const ExtentLoss& loss) {
+    return limit < loss.layer && extent_index.value_or(loss.extent_index) == loss.extent_index;
+  });
+}
+
+void VolumeLayers::erase_unused_losses() {
+  std::erase_if(losses, [&](const ExtentLoss& loss) {
+    return boundaries.empty() || boundaries.front().limit >= loss.layer;
+  });
+}
+
 }  // namespace evac

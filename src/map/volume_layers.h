@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -21,6 +22,16 @@ struct Boundary {
   SnapshotState state = SnapshotState::pending;
 };
 
+/// An extent whose loss an operator has accepted, so the snapshots below `layer` lack its blocks.
+struct ExtentLoss {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  bool operator==(const ExtentLoss&) const = default;
+
+  uint32_t extent_index = 0;
+  Layer layer = Layer::base;
+};
+
 struct VolumeLayers {
   static constexpr size_t kPositionalFieldCount = 2;
 
@@ -38,10 +49,18 @@ struct VolumeLayers {
     return round_up_limit(layer) < next_layer;
   }
 
+  /// Marks the extent as lost in all present snapshots. Returns false if that changes nothing.
+  bool record_loss(uint32_t extent_index);
+  /// True if the snapshot of `limit` has lost the extent, or any extent without `extent_index`.
+  bool has_loss(Layer limit, std::optional<uint32_t> extent_index = {}) const;
+  /// Call it after removing boundaries.
+  void erase_unused_losses();
+
   /// The layer of new writes, which is above every boundary.
   Layer head = Layer::base;
   /// In ascending order of `limit`. Only the last one can be pending.
   std::vector<Boundary> boundaries;
+  std::vector<ExtentLoss> losses;
 };
 
 }  // namespace evac

@@ -47,6 +47,9 @@ Error ReplicaRound::describe_failure() const {
   std::string message = fmt::format("extent={} epoch={}", header_.extent, header_.epoch);
   if (redirect_) return {ErrorCode::retry, message + " is outdated"};
   for (const Failure& failure : failures_) {
+    // No other member has an extent that a snapshot has lost.
+    if (header_.limit != kHeadLimit && failure.error.code == ErrorCode::corrupt)
+      return failure.error;
     message += fmt::format("; {}: {}", failure.disk, failure.error.message);
   }
   for (const DiskId disk : pending_) message += fmt::format("; {}: no response", disk);

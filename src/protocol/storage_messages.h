@@ -186,6 +186,8 @@ struct GetTableRequest {
     bool is_version_unused = false;
     /// With `includes_retained`, those of the shard's view.
     VolumeLayers layers;
+    /// The snapshot of `base_limit` has lost the extent, so any block can differ from it.
+    bool has_lost_base = false;
     /// With `needs_range_digests`; see BlockCatalog::list_range_digests.
     std::vector<RangeDigest> range_digests;
     /// With `needs_volume_record` and a newer entry: the encoded record in the shard's view, if

@@ -37,6 +37,9 @@ class CompletionPlanner {
           stored != nullptr ? update_volume(*stored, found) : find_new_volume(id, found);
       if (volume) changed_volumes_.emplace(id, *std::move(volume));
     }
+    for (const VolumeId id : std::views::keys(unmarked_losses_)) {
+      changed_volumes_.try_emplace(id, *state_.find_volume(id));
+    }
     for (const auto& [id, volume] : changed_volumes_) {
       if (awaits_name(volume)) {
         plan_.needs_repetition = true;
@@ -104,6 +107,12 @@ class CompletionPlanner {
     if (!entry.is_unconfirmed || !is_accepted) return entry;
     for (const DiskRecord* disk : awaited_disks_) {
       if (disk->is_unreconciled || entry.has_member(disk->id)) return make_absent_disk_error(*disk);
+    }
+    // The entries precede the record, so the snapshots must show the loss first.
+    if (VolumeLayers layers = volume.layers; layers.record_loss(extent.index)) {
+      unmarked_losses_[extent.volume].push_back(extent.index);
+      plan_.needs_repetition = true;
+      return entry;
     }
     entry.is_unconfirmed = false;
     record_accepted_loss(entry);
@@ -188,6 +197,7 @@ class CompletionPlanner {
          ++extent.index) {
       get_page(extent).push_back(EVAC_TRY(resolve_entry(extent, served)));
     }
+    for (const uint32_t index : unmarked_losses_[volume.id]) volume.layers.record_loss(index);
     plan_.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
     return {};
   }
@@ -201,6 +211,8 @@ class CompletionPlanner {
   Placement placement_;
   std::map<ExtentId, ExtentPage> pages_;
   std::map<VolumeId, VolumeRecord> changed_volumes_;
+  /// By volume, the accepted extents that its snapshots do not show as lost yet.
+  std::map<VolumeId, std::vector<uint32_t>> unmarked_losses_;
   std::set<std::string> added_names_;
 };
 

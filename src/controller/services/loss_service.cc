@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "controller/map/volume_update.h"
 #include "controller/moves/placement.h"
 #include "controller/recovery/loss_event.h"
 #include "controller/services/record_wait.h"
@@ -112,6 +113,13 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
           record_member_change(page[index % kEntriesPerPage], *entry,
                                controller_.cache.get_timeline());
           add_guarded_change(transaction, state, encode_record(make_page_key(extent), page));
+          VolumeRecord volume = *state.find_volume(request.volume);
+          if (volume.layers.record_loss(index)) {
+            add_volume_change(transaction, state, volume);
+          } else {
+            // A snapshot that is taken meanwhile would lack the mark.
+            transaction.conditions.push_back(state.make_condition(make_volume_key(volume.id)));
+          }
           // A member that returns meanwhile cancels the loss, and a target must not be removed.
           for (const ExtentEntry& value : {*entry, page[index % kEntriesPerPage]}) {
             for (const DiskId disk : value.get_members()) {

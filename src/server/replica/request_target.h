@@ -12,8 +12,8 @@ struct RequestTarget {
   ObservedEntry observe_entry() const;
   /// Fails if the disk is no longer served.
   Result<void> check_serving() const;
-  /// Also fails if the volume has lost the name of the request. A handler that returns data or
-  /// versions calls it after its last suspension.
+  /// Also fails if the volume has lost the name of the request, or its snapshot the extent. A
+  /// handler that returns data or versions calls it after its last suspension.
   Result<void> revalidate() const;
   /// Has the newer entry, if that is known, for a stale request.
   ReplicaStatus make_status() const;

@@ -109,6 +109,7 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   const VolumeLayers& layers = shard_.view.get_layers(target.extent.volume);
   if (request.includes_retained) response.layers = layers;
   if (request.base_limit) {
+    response.has_lost_base = layers.has_loss(*request.base_limit, target.extent.index);
     response.status.has_boundary =
         (response.status.has_boundary || request.header.limit == kHeadLimit) &&
         layers.has_boundary(*request.base_limit);

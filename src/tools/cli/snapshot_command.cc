@@ -60,11 +60,12 @@ std::optional<WallTime> estimate_wall_time(const std::optional<RetentionTime>& t
 Json convert_snapshot_to_json(const VolumeRecord& volume, const SnapshotRecord& snapshot,
                               SnapshotState state, RetentionTime now) {
   constexpr std::array kStateNames = {"pending", "ready", "deleting"};
+  const bool is_damaged = state == SnapshotState::ready && volume.layers.has_loss(snapshot.limit);
   return {{"volume", volume.name},
           {"name", snapshot.name},
           {"uuid", fmt::format("{}", snapshot.uuid)},
           {"group", convert_text_to_json(snapshot.group)},
-          {"state", kStateNames.at(std::to_underlying(state))},
+          {"state", is_damaged ? "damaged" : kStateNames.at(std::to_underlying(state))},
           {"creation_time", format_utc_time(snapshot.creation_time)},
           {"size_bytes", snapshot.size_bytes},
           {"expiry_time", convert_time_to_json(estimate_wall_time(snapshot.expiry_time, now))},
