@@ -25,13 +25,14 @@ class SnapshotLossTest : public MapRecoveryTest {
     co_return co_await fill_volume("scans", 2, kExtentCount);
   }
 
-  /// Precondition: the loss of extent 0 has been accepted.
-  Task<Result<void>> expect_damaged_snapshot() {
+  /// Precondition: the loss of `lost_count` extents has been accepted. Some can have a survivor.
+  Task<Result<void>> expect_damaged_snapshot(size_t lost_count) {
+    const size_t intact_count = kExtentCount - lost_count;
     EVAC_CO_TRY(co_await wait_until_healthy());
     ValueCounts head = EVAC_CO_TRY(co_await count_values("scans"));
     EXPECT_GT(head[0], 0);
     EXPECT_EQ(EVAC_CO_TRY(co_await count_values("scans/first")),
-              (ValueCounts{{-1, head[0]}, {1, head[2]}}));
+              (ValueCounts{{-1, lost_count}, {1, intact_count}}));
 
     const CreateSnapshotRequest request{"scans", "second", get_random().draw_uuid()};
     EVAC_CO_TRY(co_await call_controller(request, 2min));
@@ -39,7 +40,7 @@ class SnapshotLossTest : public MapRecoveryTest {
     const auto client = create_client();
     const auto second = EVAC_CO_TRY(co_await client->open_volume("scans/second"));
     const ChangedRanges changes = EVAC_CO_TRY(co_await list_changed_ranges(*second, base_));
-    EXPECT_EQ(count_data_bytes(changes), head[0] * kExtentSize + head[2] * kBlockSize);
+    EXPECT_EQ(count_data_bytes(changes), lost_count * kExtentSize + intact_count * kBlockSize);
 
     const std::vector volumes{*load_map().find_volume(id_)};
     const Result<void> reverted =
@@ -72,7 +73,7 @@ TEST_F(SnapshotLossTest, AcceptedLossFailsEarlierSnapshotsAndCountsAsAChange) {
     EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members));
     const auto lost = EVAC_CO_TRY(co_await call_controller(ListLostExtentsRequest{id_}));
     EVAC_CO_TRY(co_await call_controller(AcceptLossRequest{id_, lost.extent_indices}));
-    co_return co_await expect_damaged_snapshot();
+    co_return co_await expect_damaged_snapshot(lost.extent_indices.size());
   });
 }
 
@@ -82,10 +83,11 @@ TEST_F(SnapshotLossTest, LossThatIsAcceptedAfterARebuildDoesTheSame) {
     const std::vector<Machine*> members = list_members({id_, 0});
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers(members)));
     EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members));
+    const auto lost = EVAC_CO_TRY(co_await call_controller(ListLostExtentsRequest{id_}));
     const ReconcileMapRequest request{.allows_incomplete = true, .accepted_volumes = {id_}};
     EVAC_CO_TRY(co_await call_controller(request));
     EVAC_CO_TRY(co_await change_disks(DiskAction::remove, members));
-    co_return co_await expect_damaged_snapshot();
+    co_return co_await expect_damaged_snapshot(lost.unconfirmed_indices.size());
   });
 }
 
