@@ -331,10 +331,10 @@ TEST_F(SnapshotReplicaTest, ReadBackReplacesADamagedRetainedCopyBeforeTheCutover
     EVAC_CO_TRY(co_await write_value(0, 2));
     EXPECT_FALSE(find_pages(target, 1).empty());
     corrupt_blocks(target, 1);
-    EVAC_CO_TRY(co_await client->get_controllers().call(
-        UpdateSettingsRequest{.is_evacuation_paused = false}));
-    co_await wait_until_replaced(entry.current[0]);
-    co_await expect_values(snapshot.limit, {1});
+    const SynchronizeRequest request{.priority = IoPriority::repair};
+    EXPECT_TRUE(
+        EVAC_CO_TRY(co_await call_replica(*client, target, Generation::none, request)).is_complete);
+    EXPECT_TRUE(EVAC_CO_TRY(co_await read_version(target, 0, snapshot.limit)).has_content);
     co_return {};
   });
 }

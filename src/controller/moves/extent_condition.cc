@@ -133,13 +133,6 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
   return std::nullopt;
 }
 
-/// True if a snapshot or a transfer waits for a sweep of the volume, which needs all members.
-bool awaits_sweep(const MapState& state, VolumeId id) {
-  const VolumeRecord* volume = state.find_volume(id);
-  return volume != nullptr && !volume->is_settled() &&
-         (volume->snapshots.creation || (volume->transfer && volume->has_owner()));
-}
-
 /// True if the transition was cancelled, or replaces a member that refuses a client's writes.
 bool is_client_transition(const ExtentEntry& entry) {
   return entry.next == entry.current ||
@@ -161,9 +154,10 @@ bool awaits_target(const Fleet& fleet, const ExtentEntry& entry) {
 
 }  // namespace
 
-bool is_sweep_awaited(const MapState& state, VolumeId id) {
-  const VolumeRecord* const volume = state.find_volume(id);
-  return volume != nullptr && volume->snapshots.creation && !volume->is_settled();
+bool awaits_sweep(const MapState& state, VolumeId id) {
+  const VolumeRecord* volume = state.find_volume(id);
+  return volume != nullptr && !volume->is_settled() &&
+         (volume->snapshots.creation || (volume->transfer && volume->has_owner()));
 }
 
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry) {
@@ -240,13 +234,6 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
     kind = find_repair_kind(fleet, settings, extent, entry);
     if (!kind && online_count >= kMajority && awaits_sweep(state, extent.volume))
       kind = MoveKind::early_repair;
-    const auto is_online = [](const FleetDisk& disk) { return disk.record.is_online(); };
-    const uint32_t member_count = count_disks(fleet, entry.current, is_online);
-    const bool blocks_sweep = member_count < kReplicaCount || entry.is_moving();
-    if ((!kind || is_planned(*kind)) && blocks_sweep && member_count >= kMajority &&
-        is_sweep_awaited(state, extent.volume)) {
-      kind = MoveKind::early_repair;
-    }
     // Writes that went to a target which has since failed must not wait for the grace period.
     if (online_count <= 1 && (kind || entry.is_moving())) kind = MoveKind::repair;
   } else {
@@ -271,7 +258,7 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
   if (!kind || (is_planned(*kind) && settings.is_evacuation_paused)) return std::nullopt;
   Urgency urgency = make_urgency(fleet, entry, *kind);
   if (entry.is_moving() && is_more_urgent(IoPriority::repair, urgency.priority) &&
-      is_sweep_awaited(state, extent.volume)) {
+      awaits_sweep(state, extent.volume)) {
     urgency.priority = IoPriority::repair;
   }
   return urgency;

@@ -51,9 +51,10 @@ bool needs_attention(const FleetDisk& disk);
 std::optional<MoveKind> find_misplacement(const Fleet& fleet, const MapState& state,
                                           const ExtentEntry& entry);
 
-/// True if a snapshot waits for the sweep of volume `id`, which needs each extent at rest on online
-/// disks. Its absent members then get no grace period, and its open moves the priority of repairs.
-bool is_sweep_awaited(const MapState& state, VolumeId id);
+/// True if a snapshot or a transfer waits for the sweep of volume `id`, which needs each extent at
+/// rest on online disks. Its absent members then get no grace period, and its open moves the
+/// priority of repairs.
+bool awaits_sweep(const MapState& state, VolumeId id);
 
 /// Returns nothing if the extent is in order, or waits for an absent disk within its grace period.
 std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state, ExtentId extent,

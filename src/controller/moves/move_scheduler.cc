@@ -232,7 +232,7 @@ bool MoveScheduler::is_outdated(ExtentId extent, const ExtentMove& move) const {
 void MoveScheduler::cancel_outdated_moves(bool have_conditions_changed) {
   std::vector<ExtentId> outdated;
   for (const auto& [extent, running] : moves_) {
-    if ((have_conditions_changed || is_sweep_awaited(controller_.get_map(), extent.volume)) &&
+    if ((have_conditions_changed || awaits_sweep(controller_.get_map(), extent.volume)) &&
         is_outdated(extent, running->move)) {
       outdated.push_back(extent);
     }
