@@ -88,9 +88,24 @@ Retained records are plain structures of 32 bytes, so a disk of 20 TB with a fif
 
 ## The sweep beside a drain and an absent server
 
-A dead writer's volume must be swept, and the sweep needs each extent at rest on three online disks. With an absent server, the snapshot therefore waited for the
-grace period of 10 minutes, and was abandoned after 85 s. A sweep that decides on the saving set would avoid all copies, but needs its own model. Instead, while a
+A dead writer's volume must be swept, and the sweep needs each extent at rest on three online disks. With an absent server, the snapshot would wait for the
+grace period of 10 minutes, and be abandoned after 85 s. A sweep that decides on the saving set would avoid all copies, but needs its own model. Instead, while a
 snapshot waits for a sweep, the volume's absent members get no grace period, and its open moves have the priority of repairs.
+
+## Measurements
+
+`bench/snapshots/run.py dead-writer history`, with modelled nearline disks and a build optimized for size, on a host with a load average of 100 to 170 on 32 cores:
+
+| Figure | Three runs |
+|---|---|
+| Seconds for a snapshot of 10 GiB with a dead writer, a drain and an absent server | 21.2, 21.2, 21.4 |
+| Drain in MB/s, without snapshots (1.2 GB) | 190, 184, 199 |
+| The same with 100 snapshots (2.2 GB) | 248, 241, 256 |
+| Read / write p99 in ms at 330 requests/s, without snapshots | 4,522 / 4,915; 83 / 1,065; 1,671 / 2,949 |
+| The same with 100 snapshots | 55 / 53; 65 / 65; 61 / 65 |
+
+The drains differ in size, so a fixed start and end probably explain the higher rate; snapshots add no visible seeks. The latencies compare nothing: all three runs *without*
+snapshots were overloaded. The cause is untraced. Their overwrites follow each other without the pauses for snapshots, so a backlog from the set-up is one guess.
 
 ## Simulation
 
@@ -99,6 +114,10 @@ Half of the seeds take snapshots. A quorum read hides one wrong replica, so the 
 Its first 320 seeds found one wrong answer, in four runs. The client sends a slow request to further controllers. One of those copies of a creation
 arrived after the snapshot had been created and deleted, and created it again: the same UUID had other contents. The record now keeps the UUIDs of its last 16 deleted snapshots.
 
+After that fix, seeds 1 to 1,000 and 100 seeds with long outages made 3,967 snapshots, without a wrong answer. Three of them met the [write timeout](journal-7-write-timeout-in-burst.md) of 0.3 s.
+The first 25 seeds with snapshots missed three planted bugs of the writer's rules, which therefore name directed tests. Two planted bugs exposed weak tests: in one, a resumed drain chose
+another target than the damaged one; in the other, a second copy of the same rule hid the bug.
+
 ## An accepted loss
 
 **Found by** a fault test on real processes. After `evac volume accept-loss`, the earlier snapshots stayed ready and read zeros in the lost extents. As bases they made that silent:
@@ -106,5 +125,8 @@ a failback copied only the changes since the common snapshot, and exited 0 with 
 
 Deleting those snapshots would break locks, and give up all their other extents. A mark that only clients check would miss a snapshot that is open already. So the volume's layers
 list the lost extents, and the replicas, which get that list with their new entries, fail the reads. `SnapshotLossTest` covers both ways to accept a loss.
+A secondary whose last snapshot is damaged gets no pull, so its planned promotion is refused until the source has another one.
+
+**Open:** `disk accept-salvage` on all three members undoes trims in snapshots too, and marks nothing. The command goes to a disk's server, which does not know which extents it decides.
 
 Left out: shared volumes, whose failed writes nothing settles; copy-on-write clones; instant revert; synchronous mirroring; automatic failover.

@@ -225,7 +225,17 @@ Result<SnapshotListing> wait_for_final_pull(ClusterSession& session, const std::
       remaining_bytes += volume.mirror.progress.remaining_bytes;
     total_bytes = std::max(total_bytes, remaining_bytes);
     progress(total_bytes - remaining_bytes, total_bytes);
-    if (std::ranges::equal(local.volumes, *final_set, is_pulled)) return local;
+    if (std::ranges::equal(local.volumes, *final_set, is_pulled)) {
+      for (const VolumeRecord& volume : local.volumes) {
+        const SnapshotRecord* last = find_snapshot(volume, volume.mirror.last_snapshot);
+        if (last == nullptr || !volume.layers.has_loss(last->limit)) continue;
+        return make_error(ErrorCode::corrupt,
+                          "'{}' has lost data since it pulled the final snapshot; promote and "
+                          "demote the source again, so that another pull restores it",
+                          volume.name);
+      }
+      return local;
+    }
     const VolumeRecord& first = local.volumes.front();
     const std::string& error = first.mirror.progress.last_error;
     if (first.has_owner() && error.empty()) deadline = get_now() + kPullStartTimeout;
