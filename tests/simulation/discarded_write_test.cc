@@ -91,6 +91,37 @@ TEST_F(DiscardedWriteTest, UndecidedWriteThatADrainHasCopiedStaysOnceItIsRead) {
   });
 }
 
+/// The parameter is the index of the drained member.
+class DrainAfterDecisionTest : public DiscardedWriteTest,
+                               public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, DrainAfterDecisionTest, testing::Values(0, 1));
+
+TEST_P(DrainAfterDecisionTest, SpreadsNoDiscardedWriteThatOneReplicaHolds) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    get_holder().stop_process(StopKind::kill);
+    // Without a substitute, the holder stays a member.
+    for (Machine& server : cluster.get_servers()) {
+      const auto is_on_server = [&](DiskId disk) { return &get_server(disk) == &server; };
+      if (std::ranges::none_of(entry.current, is_on_server)) server.stop_process(StopKind::kill);
+    }
+    co_await sleep_for(kStartTime);
+    const Connection reader = co_await connect(gateway, "b", true);
+    EXPECT_EQ(co_await read_block(reader), kAcknowledgedValue);
+    get_holder().start_process();
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(map.find_entry(extent)->current, entry.current);
+    for (Machine& server : cluster.get_servers()) {
+      if (!server.is_running()) server.start_process();
+    }
+    EVAC_CO_TRY(co_await drain_disk(gateway, entry.current[GetParam()]));
+    co_await expect_reads(reader, kAcknowledgedValue);
+    get_server(entry.current[2]).stop_process(StopKind::kill);
+    co_await expect_reads(reader, kAcknowledgedValue);
+    co_return {};
+  });
+}
+
 /// The parameter tells whether a read decides the block before the restart.
 class FencedWriteOfNewMemberTest : public DiscardedWriteTest,
                                    public testing::WithParamInterface<bool> {};
@@ -129,13 +160,31 @@ TEST_F(DiscardedWriteTest, RollbackWithoutStoredEntryBesideRestartRevivesNoWrite
 
 /// The holder leaves and rejoins the extent in the format of the parameter. It is then rolled back
 /// to an image of that format from before it left.
-class RejoinBeforeUpgradeTest : public DiscardedWriteTest,
-                                public testing::WithParamInterface<std::tuple<uint8_t, bool>> {
+class RejoinBeforeUpgradeTest
+    : public DiscardedWriteTest,
+      public testing::WithParamInterface<std::tuple<uint8_t, bool, bool>> {
  protected:
-  RejoinBeforeUpgradeTest() { database.set_entry_format(get_format_version()); }
+  RejoinBeforeUpgradeTest() {
+    script_timeout = 10min;
+    database.set_entry_format(get_format_version());
+  }
 
   static uint8_t get_format_version() { return std::get<0>(GetParam()); }
   static bool has_stored_entry() { return std::get<1>(GetParam()); }
+  /// The holder has a version floor above the acknowledged write.
+  static bool has_floor() { return std::get<2>(GetParam()); }
+
+  Task<Result<void>> abandon_write_above_floor(VolumeClient& gateway) {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
+    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(2)));
+    EVAC_CO_TRY(co_await owner->write_zeroes(kBlockSize, kBlockSize));
+    while (map.find_entry(extent)->fence.version == Version{}) co_await sleep_for(1s);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await write_block(gateway, entry.current[0], get_record().generation,
+                                     kAbandonedValue, 1000));
+    co_return {};
+  }
 
   Task<Result<MemoryDisk>> make_old_image(VolumeClient& gateway) {
     const Block block = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0])).block;
@@ -150,16 +199,24 @@ class RejoinBeforeUpgradeTest : public DiscardedWriteTest,
       if (has_stored_entry() || key != "e" + encode_value(extent)) builder.put_value(key, value);
     }
     builder.write_blocks(extent, {block});
+    const Version floor = present->get_summary(extent).version_floor;
+    EXPECT_EQ(floor != Version{}, has_floor());
+    if (has_floor()) {
+      builder.commit_records({{.type = store::RecordType::floor,
+                               .extent = {extent.volume},
+                               .entries = {{extent.index, floor}}}});
+    }
     co_return image;
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(, RejoinBeforeUpgradeTest,
-                         testing::Combine(testing::Values(2, 3), testing::Bool()));
+                         testing::Combine(testing::Values(2, 3), testing::Bool(), testing::Bool()));
 
 TEST_P(RejoinBeforeUpgradeTest, RollbackBesideRestartRevivesNoWrite) {
   run_gateways([&](VolumeClient& former_gateway, VolumeClient& gateway) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await abandon_write(former_gateway));
+    EVAC_CO_TRY(co_await (has_floor() ? abandon_write_above_floor(former_gateway)
+                                      : abandon_write(former_gateway)));
     co_await sleep_for(kStartTime);
     const MemoryDisk image = EVAC_CO_TRY(co_await make_old_image(gateway));
     EVAC_CO_TRY(co_await fail_disk(gateway, entry.current[0]));

@@ -31,6 +31,8 @@ struct LogStatistics {
   uint64_t logged_write_count = 0;
   uint64_t direct_write_count = 0;
   uint32_t binding_count = 0;
+  /// The hosts to which the store was bound when it opened.
+  std::vector<Uuid> opening_hosts;
   /// The store is salvaged, because it has opened without the rings of these hosts.
   std::vector<Uuid> missing_hosts;
   /// One of them has opened since, and the store's next opening replays that ring.

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kControllerCount = 3;
 constexpr uint32_t kFirstPort = 7000;
+constexpr const char* kFlashPath = "/dev/flash";
 
 std::string get_controller_host(size_t index) { return fmt::format("controller-{}", index); }
 std::string get_server_host(size_t index) { return fmt::format("server-{}", index); }
@@ -35,6 +36,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, NetworkFabric& fabric,
     for (size_t disk = 0; disk < layout.disks_per_server; ++disk) {
       add_slot(index, get_disk_path(disk));
     }
+    if (layout.has_flash) add_slot(index, kFlashPath);
     servers_.emplace_back(
         simulator, fabric, get_server_host(index),
         [this, index](Network& network) { return run_server_process(network, index); });
@@ -45,15 +47,6 @@ void SimulatedCluster::inject_faults(DiskSlot& slot, const FaultInjection& injec
   const std::unique_ptr<Device> temporary = slot.device == nullptr ? create_device(slot) : nullptr;
   EVAC_CHECK(slot.device->inject_faults(injection).has_value());
   if (!temporary) servers_[slot.server_index].schedule_round();
-}
-
-Task<void> SimulatedCluster::stop_write_log(size_t server_index) {
-  for (; layout_.write_log; co_await sleep_for(10ms)) {
-    const auto log = write_logs_.find(server_index);
-    if (log == write_logs_.end()) continue;
-    log->second->request_stop();
-    if (!log->second->has_bindings()) co_return;
-  }
 }
 
 void SimulatedCluster::replace_disk(DiskSlot& slot) {
@@ -87,6 +80,10 @@ Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) 
   for (size_t disk = 0; disk < layout_.disks_per_server; ++disk) {
     options.disks.push_back({.path = get_disk_path(disk), .size_bytes = layout_.disk_size});
   }
+  if (layout_.has_flash) {
+    options.disks.push_back(
+        {.path = kFlashPath, .size_bytes = layout_.disk_size, .is_log_device = true});
+  }
   ServerContext context{std::bind_front(&SimulatedCluster::open_device, this, index),
                         std::bind_front(&SimulatedCluster::open_store, this, index),
                         get_state_directory(options.server), DiskSurvey(options.shard_count),
@@ -98,16 +95,16 @@ Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) 
   };
   std::optional<WriteLog> write_log;
   if (std::optional<WriteLogOptions> log_options = layout_.write_log) {
-    // A hang of a host can outlast any timeout, and is no loss of data.
+    // The wait for a host that is known to be missing is shorter, so that a run recovers in time.
     log_options->get_ring_timeout = [&](Uuid host) {
       const DiskSurvey& survey = context.survey;
       return survey.get_ring_timeout(host).transform([&](Duration timeout) -> Duration {
-        return survey.has_found_disk(host) || !survey.may_hold_disk(host, "") ? timeout / 10 : 1h;
+        return survey.has_found_disk(host) || !survey.may_hold_disk(host, "") ? timeout / 10
+                                                                              : timeout;
       });
     };
-    context.write_log = write_logs_[index] = &write_log.emplace(*log_options);
+    context.write_log = &write_log.emplace(*log_options);
   }
-  const ScopeExit erase_log([&] { write_logs_.erase(index); });
   TaskScope shards;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
     options.listen_address = get_shard_address(options.server, options.shard_index);
@@ -132,7 +129,8 @@ DiskSlot* SimulatedCluster::find_slot(size_t server_index, const std::string& pa
 Task<Result<std::unique_ptr<Device>>> SimulatedCluster::open_device(
     size_t server_index, DiskSpecification specification) {
   DiskSlot* slot = find_slot(server_index, specification.path);
-  if ((slot == nullptr || slot->is_missing) && specification.size_bytes == 0) {
+  if (slot != nullptr ? slot->is_unplugged || (slot->is_missing && specification.size_bytes == 0)
+                      : specification.size_bytes == 0) {
     co_return make_error(ErrorCode::not_found, "path={} does not exist", specification.path);
   }
   if (slot == nullptr) slot = &add_slot(server_index, specification.path);
@@ -162,7 +160,8 @@ std::unique_ptr<Device> SimulatedCluster::create_device(DiskSlot& slot) {
   const MemoryDeviceOptions options{.maximum_latency = layout_.maximum_disk_latency,
                                     .seed = simulator_.get_random()()};
   auto device = std::make_unique<SimulatedDevice>(
-      std::make_unique<MemoryDevice>(slot.image, options), layout_.disk_model, slot.faults,
+      std::make_unique<MemoryDevice>(slot.image, options),
+      slot.path == kFlashPath ? DiskModel::ssd : layout_.disk_model, slot.faults,
       [lock](const SimulatedFaults& faults) -> Result<void> {
         lock->faults = faults;
         return {};

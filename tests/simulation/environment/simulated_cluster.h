@@ -41,6 +41,8 @@ struct ClusterLayout {
   VolumeIdSource volume_id_source = get_sequential_volume_id;
   /// Without it, all writes are direct.
   std::optional<WriteLogOptions> write_log;
+  /// Each server has a flash device of `disk_size`, in the slot after its disks.
+  bool has_flash = false;
 };
 
 /// A disk path of a server, and the state of its disk that outlives processes.
@@ -54,6 +56,8 @@ struct DiskSlot {
   Device* device = nullptr;
   /// The path is a file that the server has yet to create.
   bool is_missing = false;
+  /// The path does not exist, and the server cannot create it.
+  bool is_unplugged = false;
 };
 
 /// The production storage servers and three production controllers, on one map database.
@@ -82,8 +86,6 @@ class SimulatedCluster {
   void inject_faults(DiskSlot& slot, const FaultInjection& injection);
   /// Deletes the disk file of a stopped server.
   void replace_disk(DiskSlot& slot);
-  /// Waits until the server runs and its open disks are self-contained, as a clean stop does.
-  Task<void> stop_write_log(size_t server_index);
 
  private:
   Task<void> run_controller_process(Network& network, size_t index);
@@ -102,8 +104,6 @@ class SimulatedCluster {
   MapDatabase& database_;
   ClusterLayout layout_;
   StoreWrapper wrap_store_;
-  /// Of the running servers, by index.
-  std::map<size_t, WriteLog*> write_logs_;
   std::vector<std::string> controller_addresses_;
   std::deque<DiskSlot> slots_;
   std::map<std::string, MemoryStateDirectory> state_directories_;

@@ -100,10 +100,8 @@ bool CopyMonitor::is_fully_replicated() {
 }
 
 void CopyMonitor::clear_exemptions() {
-  for (auto& [uuid, disk] : disks_) {
-    disk.exempt_versions.reset();
-    disk.may_lose_log = false;
-  }
+  for (auto& [uuid, disk] : disks_) disk.exempt_versions.reset();
+  faulty_log_hosts_.clear();
 }
 
 Result<void> CopyMonitor::check_space() const {
@@ -150,7 +148,14 @@ Result<void> CopyMonitor::check_retained_versions(DiskId id, const BlockStore& s
 void CopyMonitor::observe_open(BlockStore& store) {
   DiskContents& disk = disks_[store.get_uuid()];
   log_message(LogLevel::debug, "opened store: uuid={}", store.get_uuid());
-  if (disk.may_lose_log && store.is_salvaged()) exempt_disk(store.get_uuid());
+  for (const Uuid host : store.get_log_statistics().opening_hosts) {
+    const auto fault = faulty_log_hosts_.find(host);
+    const bool is_faulty = fault != faulty_log_hosts_.end();
+    if ((is_faulty && fault->second) ||
+        (store.is_salvaged() && (is_faulty || faulty_log_hosts_.contains(store.get_uuid())))) {
+      exempt_disk(store.get_uuid());
+    }
+  }
   disk.store = &store;
   disk.is_lost = store.get_device().is_dead();
   check_all_blocks();

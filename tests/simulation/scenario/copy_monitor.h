@@ -42,8 +42,9 @@ class CopyMonitor : public StoreObserver {
   void check_all_blocks();
 
   void exempt_disk(Uuid disk);
-  /// Exempts the disk if it opens as salvaged, because a fault has hit a host of its write log.
-  void permit_log_loss(Uuid disk) { disks_.at(disk).may_lose_log = true; }
+  /// Exempts a disk that opens as salvaged while it is bound to the ring of `host`, or is `host`.
+  /// Only a rollback or damage, which `is_altered` names, can change its blocks without a salvage.
+  void record_log_fault(Uuid host, bool is_altered) { faulty_log_hosts_[host] |= is_altered; }
   /// From now on the disk holds nothing, unless a store opens it again.
   void record_data_loss(Uuid disk);
   /// True if every block has three copies without the exemptions.
@@ -83,7 +84,6 @@ class CopyMonitor : public StoreObserver {
     /// Null while the disk is closed.
     BlockStore* store = nullptr;
     bool is_lost = false;
-    bool may_lose_log = false;
     /// What the store reported when it was closed.
     std::map<BlockAddress, Version> closed_versions;
     /// Present while the disk is exempt: the highest versions that it has reported.
@@ -109,6 +109,8 @@ class CopyMonitor : public StoreObserver {
   const MapState& map_;
   std::map<BlockAddress, BlockRecord> blocks_;
   std::map<Uuid, DiskContents> disks_;
+  /// The value is `is_altered`.
+  std::map<Uuid, bool> faulty_log_hosts_;
   std::set<VolumeId> deleted_volumes_;
   std::set<std::pair<ExtentId, Version>> floors_;
   bool is_reclamation_forced_ = false;

@@ -7,6 +7,8 @@ namespace evac::simulation {
 namespace {
 
 constexpr Duration kDiskPollInterval = 250ms;
+/// The extent of a lost short set is checked for this long before a disk returns.
+constexpr Duration kShortSetWaitTime = 10s;
 
 bool has_lost_short_set(const MapState& map) {
   const auto is_lost_short_set = [&](const DiskList& disks) {
@@ -26,12 +28,27 @@ Task<void> DiskFaults::kill_two_disks() { return kill_targets(draw_targets(2)); 
 
 Task<void> DiskFaults::empty_disk() {
   for (const Target& target : draw_targets(1)) {
+    if (target.record.is_log_device && simulator_.get_random().draw_bool(0.5)) {
+      co_return co_await delay_flash_device(target);
+    }
     log_message(LogLevel::debug, "fault: emptying {}", target.record.id);
     record_data_loss(target);
     co_await restart_server(target, [&] { testbed_.cluster.replace_disk(*target.slot); });
     co_await wait_until_recorded(target, true);
     co_await wait_until_healthy();
   }
+}
+
+Task<void> DiskFaults::delay_flash_device(const Target& target) {
+  log_message(LogLevel::debug, "fault: unplugging {}", target.record.id);
+  record_log_fault(target);
+  {
+    const ScopeExit plug_in([&] { target.slot->is_unplugged = false; });
+    co_await restart_server(target, [&] { target.slot->is_unplugged = true; });
+    co_await sleep_for(simulator_.draw_duration(2s, 5s));
+  }
+  co_await wait_until_recorded(target, false);
+  co_await wait_until_healthy();
 }
 
 Task<void> DiskFaults::roll_back_disk() {
@@ -53,7 +70,7 @@ Task<void> DiskFaults::roll_back_disk() {
       log_message(LogLevel::debug, "fault: erasing the journal of {}", target.record.id);
       co_await restart_server(target, [&] { erase_journal(*target.slot->image); });
     } else {
-      exempt_log_users(target, /*is_altered=*/true);
+      record_log_fault(target, /*is_altered=*/true);
       co_await restart_server(target, [&] { *target.slot->image = std::move(old_image); });
     }
     co_await wait_until_recorded(target, false);
@@ -66,9 +83,7 @@ Task<void> DiskFaults::swap_disks() {
   if (targets.size() < 2) co_return;
   log_message(LogLevel::debug, "fault: swapping {} and {}", targets[0].record.id,
               targets[1].record.id);
-  // Two servers that both lose their log would be two faults, after which an extent can wait.
-  co_await testbed_.cluster.stop_write_log(targets[1].slot->server_index);
-  for (const Target& target : targets) exempt_log_users(target);
+  for (const Target& target : targets) record_log_fault(target);
   TaskScope restarts;
   restarts.spawn(restart_server(targets[0], [] {}));
   restarts.spawn(restart_server(targets[1], [&] {
@@ -130,18 +145,11 @@ Task<void> DiskFaults::corrupt_disk() {
 
 void DiskFaults::record_data_loss(const Target& target) {
   testbed_.monitor.record_data_loss(target.record.uuid);
-  exempt_log_users(target);
+  record_log_fault(target);
 }
 
-void DiskFaults::exempt_log_users(const Target& target, bool is_altered) {
-  if (!testbed_.plan.layout.write_log) return;
-  for (const DiskSlot& slot : testbed_.cluster.get_slots()) {
-    const DiskRecord* record = testbed_.find_record(slot);
-    if (record != nullptr && slot.server_index == target.slot->server_index) {
-      testbed_.monitor.permit_log_loss(record->uuid);
-      if (is_altered) testbed_.monitor.exempt_disk(record->uuid);
-    }
-  }
+void DiskFaults::record_log_fault(const Target& target, bool is_altered) {
+  testbed_.monitor.record_log_fault(target.record.uuid, is_altered);
 }
 
 std::vector<DiskFaults::Target> DiskFaults::draw_targets(size_t count) {
@@ -163,7 +171,7 @@ Task<void> DiskFaults::kill_targets(std::vector<Target> targets) {
   }
   for (const Target& target : targets) co_await wait_until_recorded(target, true);
   // The extent of such a set waits for one of its disks, or for an operator to accept a loss.
-  if (has_lost_short_set(testbed_.map)) {
+  if (has_lost_short_set(testbed_.map) && co_await is_short_set_awaited()) {
     const Target returning = targets.back();
     targets.pop_back();
     co_await process_faults_.sleep_for_fault();
@@ -177,6 +185,22 @@ Task<void> DiskFaults::kill_targets(std::vector<Target> targets) {
     co_await restart_server(target, [&] { testbed_.cluster.replace_disk(*target.slot); });
   }
   co_await wait_until_healthy();
+}
+
+Task<bool> DiskFaults::is_short_set_awaited() {
+  co_await sleep_for(kShortSetWaitTime);
+  while (has_lost_short_set(testbed_.map)) {
+    const Revision revision = testbed_.database.get_revision();
+    const Result<ClusterStatus> status = co_await controllers_.call(GetStatusRequest{});
+    if (status && status->revision >= revision && has_lost_short_set(testbed_.map)) {
+      if (status->health != ClusterHealth::critical) {
+        simulator_.report_failure("health is not critical although a short set is lost");
+      }
+      co_return true;
+    }
+    co_await sleep_for(kDiskPollInterval);
+  }
+  co_return false;
 }
 
 Task<void> DiskFaults::restart_server(const Target& target, std::function<void()> change_disk) {
@@ -194,7 +218,7 @@ Task<void> DiskFaults::hold_injection(const Target& target, FaultInjection injec
               target.record.id, injection.read_error_rate.value_or(0),
               injection.write_error_rate.value_or(0), injection.corruption_rate.value_or(0));
   testbed_.monitor.exempt_disk(target.record.uuid);
-  exempt_log_users(target, /*is_altered=*/injection.corruption_rate.has_value());
+  record_log_fault(target, /*is_altered=*/injection.corruption_rate.has_value());
   testbed_.cluster.inject_faults(*target.slot, injection);
   const ScopeExit heal([&] {
     testbed_.cluster.inject_faults(

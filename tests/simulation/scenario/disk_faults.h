@@ -34,12 +34,15 @@ class DiskFaults {
   };
 
   void record_data_loss(const Target& target);
-  /// The target can host a ring of the other disks of its server. Its loss must make them salvaged.
-  /// Only a rollback or damage, which `is_altered` names, changes their blocks without that.
-  void exempt_log_users(const Target& target, bool is_altered = false);
+  /// See CopyMonitor::record_log_fault.
+  void record_log_fault(const Target& target, bool is_altered = false);
+  /// Restarts the server without the device, which appears around the end of its disks' wait.
+  Task<void> delay_flash_device(const Target& target);
   /// Chooses up to `count` different, registered disks that are alive.
   std::vector<Target> draw_targets(size_t count);
   Task<void> kill_targets(std::vector<Target> targets);
+  /// Returns true if a short set stays lost, which the status must then report.
+  Task<bool> is_short_set_awaited();
   /// Stops the server, calls `change_disk`, and restarts the server a while later.
   Task<void> restart_server(const Target& target, std::function<void()> change_disk);
   Task<void> hold_confirmed_failure(const Target& target);

@@ -101,11 +101,12 @@ Task<void> OperatorActions::restore_cluster_health() {
   std::set<std::string> usable_racks;
   for (const auto& [id, disk] : testbed_.map.get_disks()) {
     // An offline disk returns by itself.
-    if (!disk.is_lost() && !disk.is_flagged()) usable_racks.insert(disk.rack);
+    if (disk.has_capacity() && !disk.is_flagged()) usable_racks.insert(disk.rack);
   }
   for (const AddedDisk& disk : std::vector(unconfirmed_disks_)) co_await send_addition(disk);
   if (usable_racks.size() >= kReplicaCount) co_return;
-  const DiskId id = draw_disk([&](const auto& disk) { return !usable_racks.contains(disk.rack); });
+  const DiskId id = draw_disk(
+      [&](const auto& disk) { return !disk.is_log_device && !usable_racks.contains(disk.rack); });
   if (id == DiskId::none) co_return co_await add_disk_to_empty_rack(usable_racks);
   const DiskRecord& disk = testbed_.map.get_disks().at(id);
   co_await (disk.is_lost() || simulator_.get_random().draw_bool(0.3)
@@ -120,7 +121,7 @@ Task<void> OperatorActions::add_disk_to_empty_rack(std::set<std::string> usable_
   for (const DiskSlot& slot : testbed_.cluster.get_slots()) {
     const DiskRecord* record = testbed_.find_record(slot);
     const bool is_removed = record != nullptr && record->presence == DiskPresence::removed;
-    if (!is_removed && !slot.faults.is_dead)
+    if (!is_removed && !slot.faults.is_dead && !(record != nullptr && record->is_log_device))
       excluded_racks.insert(testbed_.cluster.get_rack(slot.server_index));
   }
   for (const DiskSlot& slot : testbed_.cluster.get_slots()) {

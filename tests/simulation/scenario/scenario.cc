@@ -78,7 +78,8 @@ class Supervisor {
   }
 
   Task<Result<void>> check_registration() {
-    const auto list = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{}));
+    const auto list =
+        EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{.includes_log_devices = true}));
     if (list.disks.size() == testbed_.cluster.get_slots().size()) co_return {};
     co_return make_error(ErrorCode::retry, "disk_count={} are registered", list.disks.size());
   }

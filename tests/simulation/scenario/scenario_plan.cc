@@ -90,6 +90,10 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
   ScenarioPlan plan{.layout = draw_layout(simulator),
                     .network = draw_network_conditions(simulator)};
   if (seed % kFirstLongOutageSeed >= kFirstWriteLogSeed) add_write_log(simulator, plan.layout);
+  if (seed % kFirstLongOutageSeed >= kFirstFlashSeed) {
+    plan.layout.has_flash = true;
+    plan.layout.write_log->uses_hard_disks = simulator.get_random().draw_bool(0.7);
+  }
   plan.map = {.fault_probability = draw_option(simulator, {0.0, 0.01, 0.05}),
               .watch_lag_probability = draw_option(simulator, {0.0, 0.05, 0.3})};
   plan.client_count = draw_option(simulator, {2, 3, 4});
@@ -104,10 +108,6 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
   plan.trim_probability = draw_option(simulator, {0.1, 0.1, 0.6});
   plan.cancel_probability = draw_option(simulator, {0.0, 0.02, 0.2});
   plan.io_timeout = draw_option<Duration>(simulator, {300ms, 2s, 30s});
-  if (plan.layout.write_log && plan.io_timeout < 1s) {
-    // At the low limit, a burst of writes waits for several destaging rounds by design.
-    plan.layout.write_log->maximum_frame_count = WriteLogOptions().maximum_frame_count;
-  }
   plan.fault_phase = simulator.draw_duration(3s, 20s);
   plan.burst_period = plan.fault_phase / kBurstCount;
   plan.operator_interval = simulator.draw_duration(100ms, 2s);

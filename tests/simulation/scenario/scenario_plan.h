@@ -81,6 +81,8 @@ inline constexpr uint64_t kFirstLongOutageSeed = 1'000'000'000;
 /// From this seed on, and as far above kFirstLongOutageSeed, the servers have hard disks with a
 /// write log.
 inline constexpr uint64_t kFirstWriteLogSeed = 500'000'000;
+/// Likewise, each server also has a flash device.
+inline constexpr uint64_t kFirstFlashSeed = 750'000'000;
 
 ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed);
 

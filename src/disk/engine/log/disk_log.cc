@@ -41,6 +41,9 @@ DiskLog::DiskLog(const Layout& layout, IoScheduler& scheduler, Metadata& metadat
 
 Task<Result<void>> DiskLog::replay_frames() {
   if (!metadata_.get_log_state().position.bindings.empty()) {
+    for (const LogBinding& binding : metadata_.get_log_state().position.bindings) {
+      statistics_.opening_hosts.push_back(binding.host);
+    }
     ReplayedFrames replayed = co_await fetch_logged_frames(metadata_.get_log_state(), log_);
     opening_positions_ = std::move(replayed.positions);
     if (replayed.has_lost_ring) {
