@@ -98,7 +98,4 @@ A frame that stays for good kept the ring over half full in every second half of
 - `src/disk/engine/log` has about 2,000 lines. The direct path stays, for SSDs, copies and long runs.
 - A server that crashes and loses a host has all its bound disks salvaged. Swapping disks between two crashed servers can so leave an extent
   waiting for `accept-salvage`; two seeds did that. A clean stop avoids it.
-- Once its spill zone is full, a busy server of two disks is slower than with direct writes. On disks of 2 GiB at 1.5 times the load, the simulated mean is
-  220 to 310 ms against 165, and with four disks 90 to 120 against 180. Yielding to 2, 4 or 6 requests differed by less than the noise of one seed.
 - Rings are verified at each opening, and not by the scrubber.
-- The cluster simulation has only hard-disk rings. Flash rings are covered by the engine's crash tests and on real processes.

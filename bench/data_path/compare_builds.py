@@ -13,6 +13,7 @@ from harness.testbed import (PORT_STEP, Runs, Testbed, add_testbed_arguments, ma
 
 
 def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
+    load_flags = {"rate": arguments.rate} if arguments.rate else {}
     with contextlib.ExitStack() as stack:
         clusters = {}
         for index, binary in enumerate(arguments.binaries):
@@ -30,12 +31,14 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
             for via in arguments.via:
                 for binary, cluster in clusters.items():
                     report = run_load(cluster, testbed, via=via, read_share=arguments.read_share,
-                                      request_size=arguments.request_size)
+                                      request_size=arguments.request_size, **load_flags)
                     cpu_us = report["cpu_us_per_operation"]
                     yield f"{via}.{binary}", {
                         "ops": report["operations_per_second"],
                         **{f"{role}_us": cpu_us[role]
-                           for role in ("total", "bench", "gateway", "storage")}}
+                           for role in ("total", "bench", "gateway", "storage")},
+                        **{f"{kind}_{quantile}_us": 1000 * report[f"{kind}s"][f"{quantile}_ms"]
+                           for kind in ("read", "write") for quantile in ("p50", "p99")}}
 
 
 def main() -> None:
@@ -46,6 +49,7 @@ def main() -> None:
     parser.add_argument("--plaintext-disks", action="store_true")
     parser.add_argument("--request-size", default="64KiB", help="default: %(default)s")
     parser.add_argument("--read-share", type=float, default=0.76, help="default: %(default)s")
+    parser.add_argument("--rate", type=int, help="operations a second, for an open-loop latency")
     parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
     add_testbed_arguments(parser)
     arguments = parser.parse_args()

@@ -23,11 +23,13 @@ constexpr double kWriteTailFactor = 8;
 }  // namespace
 
 void WaitBudget::record_device_time(Duration device_time) {
-  const TimePoint now = get_now();
-  const double window_seconds = to_seconds(kUtilizationWindow);
-  utilization_ *=
-      std::exp(-to_seconds(now - std::exchange(last_request_time_, now)) / window_seconds);
-  utilization_ += to_seconds(device_time) / window_seconds;
+  utilization_ = get_utilization() + to_seconds(device_time) / to_seconds(kUtilizationWindow);
+  last_request_time_ = get_now();
+}
+
+double WaitBudget::get_utilization() const {
+  return utilization_ *
+         std::exp(-to_seconds(get_now() - last_request_time_) / to_seconds(kUtilizationWindow));
 }
 
 Duration WaitBudget::get_wait(bool is_read, Duration service_time, double latency_ratio) const {

@@ -13,7 +13,7 @@ class WaitBudget {
   /// `service_time` is that of a random request.
   Duration get_wait(bool is_read, Duration service_time, double latency_ratio) const;
   /// The share of the disk's time that clients took, up to the latest request.
-  double get_utilization() const { return utilization_; }
+  double get_utilization() const;
 
  private:
   double utilization_ = 0;

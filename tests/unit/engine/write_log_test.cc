@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "support/expected_failure.h"
 #include "support/logged_server.h"
 
 namespace evac::write_log_test {
@@ -662,7 +661,7 @@ double measure_busy_write_latency(bool uses_log) {
 TEST(HardDiskLogTest, BusyServerWithTwoDisksIsNotSlowerThanWithDirectWrites) {
   const double direct_latency_ms = measure_busy_write_latency(/*uses_log=*/false);
   const double logged_latency_ms = measure_busy_write_latency(/*uses_log=*/true);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(logged_latency_ms, direct_latency_ms));
+  EXPECT_LE(logged_latency_ms, direct_latency_ms);
 }
 
 }  // namespace

@@ -17,6 +17,13 @@ constexpr Duration kRingLingerTime = 8ms;
 /// Divided by the server's disks, the requests that a busy host serves between two of its ring. A
 /// server with few disks cannot spare half of one, and so gets larger requests with a longer wait.
 constexpr size_t kYieldBudget = 8;
+/// A request and its mark take a hard disk about 22 ms, so a ring that starts them this far apart,
+/// divided by the server's disks, uses a fifth of the server's disk time.
+constexpr Duration kBatchIntervalBudget = 110ms;
+/// With more disks, the wait costs more latency than it gains.
+constexpr size_t kMaximumBatchingRingCount = 3;
+/// Below this, the host has no better use for its time, as under a single synchronous writer.
+constexpr double kMinimumBatchingUtilization = 0.1;
 constexpr int64_t kRestTimeFactor = 10;
 
 FrameIdentity make_identity(uint64_t stream, const LoggedBlock& logged) {
@@ -212,7 +219,7 @@ Task<void> LogRing::restart_ring(RingContents contents) {
 Task<void> LogRing::write_mark() {
   IoStream stream(scheduler_, IoPriority::repair, IoKind::write);
   co_await stream.acquire();
-  co_await write_request(stream, start_request());
+  co_await write_request(stream, start_request(0));
 }
 
 Task<void> LogRing::format_frames(const std::vector<bool>& has_valid_header) {
@@ -251,16 +258,39 @@ Task<void> LogRing::run_requests() {
   IoStream stream(scheduler_, IoPriority::client, IoKind::log);
   const auto is_ready = [this] { return has_work(); };
   while (true) {
-    if (!has_work() && (handle_->is_flash || !previous_.listing_promises.empty() ||
-                        !co_await changed_.wait_until(get_now() + kRingLingerTime, is_ready))) {
+    if (!has_work() &&
+        (handle_->is_flash || !previous_.listing_promises.empty() || get_batch_interval() > 0s ||
+         !co_await changed_.wait_until(get_now() + kRingLingerTime, is_ready))) {
       stream.release();
       co_await changed_.wait_until(TimePoint::max(), is_ready);
     }
-    request_time_ = get_now();
+    const TimePoint start_time = get_now();
+    request_time_ = start_time;
     co_await stream.acquire();
-    if (has_work()) co_await write_request(stream, start_request());
+    if (has_work()) co_await write_request(stream, start_request(kMaximumRequestFrames));
+    const Duration interval = get_batch_interval();
+    // A long queue fills its requests without a wait.
+    const bool ends_batch =
+        interval > 0s && !previous_.identities.empty() && queue_.size() < kMaximumRequestFrames / 2;
+    if (ends_batch) {
+      request_time_ = get_now();
+      co_await write_request(stream, start_request(0));
+      stream.release();
+    }
     request_time_.reset();
+    if (ends_batch) co_await sleep_until(start_time + interval);
   }
+}
+
+Duration LogRing::get_batch_interval() const {
+  if (handle_->is_flash || (scheduler_.get_client_utilization() < kMinimumBatchingUtilization &&
+                            !scheduler_.is_copying())) {
+    return 0s;
+  }
+  const size_t ring_count = log_.count_rings();
+  return ring_count <= kMaximumBatchingRingCount
+             ? kBatchIntervalBudget / static_cast<int64_t>(ring_count)
+             : 0s;
 }
 
 Task<void> LogRing::run_monitor() {
@@ -313,7 +343,7 @@ bool LogRing::has_work() {
          (!listing_promises_.empty() && get_free_count() > spare_count_ / 2);
 }
 
-std::vector<Buffer> LogRing::start_request() {
+std::vector<Buffer> LogRing::start_request(uint64_t frame_limit) {
   EVAC_CHECK(get_free_count() > 0);
   FrameHeader header{.request_start = next_sequence_,
                      .first_retained = get_first_retained(),
@@ -322,8 +352,8 @@ std::vector<Buffer> LogRing::start_request() {
   // A request leaves room for its mark, and does not wrap around.
   const uint64_t free_count = get_free_count();
   const uint64_t limit =
-      std::min<uint64_t>({kMaximumRequestFrames, free_count - 1, size_ - next_sequence_ % size_});
-  current_.is_relocation = !queue_.empty() && can_relocate();
+      std::min<uint64_t>({frame_limit, free_count - 1, size_ - next_sequence_ % size_});
+  current_.is_relocation = frame_limit > 0 && !queue_.empty() && can_relocate();
   for (const auto& [sequence, id] : pins_) {
     if (!current_.is_relocation || current_.identities.size() == limit ||
         sequence + size_ / 2 > next_sequence_) {

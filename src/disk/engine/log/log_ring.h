@@ -78,6 +78,8 @@ class LogRing {
   Task<void> format_frames(const std::vector<bool>& has_valid_header);
   Task<void> run_requests();
   Task<void> run_monitor();
+  /// Returns the minimum time between two requests with frames. The host serves others meanwhile.
+  Duration get_batch_interval() const;
 
   Entry* find_entry(FrameId id);
   bool has_frames() const { return !pins_.empty(); }
@@ -90,8 +92,8 @@ class LogRing {
   /// that cannot destage delays no other disk. Overdue frames are moved from a half-full ring.
   bool can_relocate();
   bool has_work();
-  /// Moves frames into `current_`, and returns the pages of that request.
-  std::vector<Buffer> start_request();
+  /// Moves up to `frame_limit` frames into `current_`, and returns the pages of that request.
+  std::vector<Buffer> start_request(uint64_t frame_limit);
   /// These retry until the write succeeds. Precondition: `stream` is acquired.
   Task<void> write_request(IoStream& stream, std::vector<Buffer> pages);
   Task<void> write_pages(IoStream& stream, uint64_t sequence, std::vector<Buffer> pages);
