@@ -22,3 +22,23 @@ for which an extent waits on purpose. The scenario now returns one of them.
 
 The reproduction of seed 9104467 on real processes expected `EPERM` for the fenced write. A session now reports `EIO`, since a member has stored
 the write and its outcome is unknown. With that expectation, reads before and after the stop of another server both return the acknowledged block.
+
+## Cost on fast media
+
+`bench/data_path/compare_builds.py --server-mib 1024 --volume-mib 128 --seconds 3`, with and without `--rate 10000`, on a quiet virtual machine with 32 AMD EPYC cores.
+These are the medians of three alternating runs of the 64 KiB mix. The new build also has format 4 and the engine's layers, so the protocol alone costs no more than this.
+
+| Library; NBD | 0.2 (9d38269) | 0.3 (b08da44) | New |
+|---|---|---|---|
+| Thousand operations a second | 120; 90 | 104; 82 | 100; 79 |
+| CPU time of an operation, us | 162; 243 | 188; 276 | 195; 282 |
+| Its range, library | 146 to 167 | 179 to 197 | 182 to 203 |
+| Read p99 at that rate, ms | 4.5; 5.4 | 4.2; 5.6 | 5.6; 6.3 |
+| Write p99 at that rate, ms | 6.4; 6.6 | 8.4; 7.8 | 9.6; 8.7 |
+| Median read at 10,000 a second, us | 376; 624 | 408; 664 | 424; 680 |
+| Median write there, us | 552; 808 | 632; 904 | 664; 944 |
+
+The new protocol adds about 16 us to a median read and 30 to 40 to a median write, or 2 to 5%. The p99 at 10,000 a second varied from 3 to 77 ms in all three builds,
+so runs of 3 s say nothing about it.
+
+**The CPU time of 0.2 is not regained.** Nearly all of the 20% came with 0.3, in which each write waits for a journal commit, and SSDs do not use the write log.

@@ -49,6 +49,58 @@ durable before the drops that precede it.
 | One fixed host, or turns of 10 s | The host must destage in its turn, about 70 ms every 2 s, which a tenth of all writes would meet (reasoned). It has no standby. |
 | **Independent rings, two alternating hosts, one replaced every 15 s** | A change of flash device, a stall and the rotation are all the same rebinding. A crash depends on two rings, briefly three. |
 
+On real processes, four servers of ten `nearline` disks drained one disk of 32 GiB at the reference load (`bench/storm/run.py`, three runs, beside seven other
+clusters on 32 cores). The drains took about a minute, so their tails weigh heavily.
+
+| Hosts | MB/s to the last cutover | Write p99 idle; storm (ms) |
+|---|---|---|
+| **Two, one replaced every 15 s** | 12.5, 12.0, 11.2 | 38 to 43; 50 to 54 |
+| Two fixed ones | 11.7, 12.1, 11.9 | 39 to 43; 48 to 51 |
+| One fixed one | Incomplete after 110 s, three times | 617 to 1,831; 483 to 738 |
+
+A single host fails, probably because it has no turn in which to destage and copy. Replacement shows no gain in a drain of a minute. It stays for now, because a fixed host
+copies at half of the others' rate, which should matter in a long drain. That was not measured; if it does not, `WriteLog::update_hosts` can lose its incoming host.
+
+## Servers with few disks
+
+A frame and its mark take a host about 22 ms, and it lingered for 8 more. At the reference load that is most of one disk, whatever the server's size.
+A busy host of a small server now ends each request with a pure mark, and waits until 110 ms, divided by the server's disks, have passed since its start.
+Measured as above, on six servers, with 8 to 14 GiB on the drained disk:
+
+| Disks a server | MB/s to the last cutover | Read p99 idle; storm (ms) | Write p99 idle; storm (ms) |
+|---|---|---|---|
+| 2, without batches | 7.6, incomplete after 110 s, 7.7 | 56 to 57; 60 to 61 | 53 to 60; 65 to 69 |
+| **2** | 9.6, 10.7, 10.7 | 32; 37 to 39 | 93 to 95; 95 to 98 |
+| 3, without batches | 8.9, 9.0, 9.2 | 40 to 46; 44 to 53 | 45 to 52; 55 to 58 |
+| **3** | 10.4, 10.4, 9.8 | 31 to 33; 36 to 38 | 75 to 77; 76 to 79 |
+| **4**, without batches | 10.6, 10.2, 9.4 | 36 to 50; 41 to 50 | 46 to 51; 56 to 58 |
+
+Batches trade write latency for read latency and rate. With four disks, intervals of 40 and 60 ms gained under 1.1 MB/s and raised the write p99 to about 160 ms (one run each, on an overloaded host).
+With two disks at 1.7 times the load and a full spill zone, the simulated mean of a write is 271 ms, against 378 for direct writes; it used to be the higher one.
+A host below 10% utilization does not batch, so a single synchronous writer never waits.
+
+`bench/scans/database.py` on six servers of two disks gave these transactions a second, three runs each:
+
+| pgbench clients | Release 0.3 | Hard disks | Flash |
+|---|---|---|---|
+| 1 | 17, 17, 17 | 25, 35, 34 | 134, 125, 122 |
+| 8 | 58, 58, 57 | 102, 111, 107 | 447, 430, 403 |
+
+The target of 200 with flash is missed. The host was busy with the drains above, and the path has nbdfuse and a loop device. The cause was not traced.
+
+## A fill that timed out
+
+A disk sent its writes to the direct path while its frames took a third of a small ring. Under a deep queue those took the disk from the destaging, which then became overdue, so
+all writes were direct. 2,048 concurrent scattered writes to eight disks of 8 GiB, one run each on a loaded host:
+
+| | Writes a second | Longest write (s) |
+|---|---|---|
+| Direct beyond a third of the ring; with flash of 64 MiB | 180; 237 | 36; 27 |
+| **Writers wait there**; with flash | 606; 853 | 6.5; 5.3 |
+
+A disk now counts as overdue only if it has released no frame for 6 s, since a frame can wait that long for its turn.
+Waiting on every ring failed in seed 500000111: a ring of under 30 frames stayed full for 4 s, probably with the parts and marks of unacknowledged runs. Rings below 96 frames therefore keep the direct path.
+
 ## What failed
 
 The crash tests of the engine passed at the first attempt. Every fault below was one of liveness, and the cluster simulation or real processes found it.

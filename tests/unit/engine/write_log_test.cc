@@ -613,6 +613,31 @@ TEST(HardDiskLogTest, RotatesOverEligibleDisksOnly) {
   }
 }
 
+TEST(HardDiskLogTest, DeepQueueOnSmallRingsOnlyWaits) {
+  constexpr uint32_t kExtentCount = 48;
+  LoggedServer server(2, /*has_flash=*/false, /*seed=*/1, /*disk_size=*/kGiB);
+  server.options.ring_slot_divisor = WriteLogOptions().ring_slot_divisor;
+  server.restart();
+  for (uint32_t extent = 0; extent < kExtentCount; ++extent) {
+    ASSERT_TRUE(server.write(0, make_data_block(0, 1), make_extent(extent)));
+  }
+  server.bind_disk(0);
+  const uint64_t direct_count = server.get_statistics(0).direct_write_count;
+  const auto write_block = [&](uint32_t extent, uint32_t index) -> Task<void> {
+    EXPECT_TRUE(co_await server.disks[0].store->write_block(
+        make_extent(extent), make_data_block(index, 1000), IoPriority::client, SpaceClass::client));
+  };
+  const TimePoint start_time = get_now();
+  TaskScope writes;
+  for (uint32_t index = 0; index < 16; ++index) {
+    for (uint32_t extent = 0; extent < kExtentCount; ++extent)
+      writes.spawn(write_block(extent, index));
+  }
+  server.runtime.run(writes.join());
+  EXPECT_GT(get_now() - start_time, server.options.maximum_frame_age);
+  EXPECT_EQ(server.get_statistics(0).direct_write_count, direct_count);
+}
+
 /// Returns the mean write latency in ms of a server with two hard disks, each of which gets 35
 /// reads and 35 writes a second. The first 30 s are not measured, and write more than a spill area
 /// holds.

@@ -14,6 +14,9 @@ namespace {
 /// A longer run would occupy the ring for longer than the seeks that it saves.
 constexpr size_t kMaximumLoggedBlocks = 7;
 constexpr uint64_t kRingShareDivisor = 3;
+/// Writes that exceed a smaller share are direct, because their parts and marks could fill the ring
+/// before any of them is acknowledged.
+constexpr size_t kMinimumWaitingShare = 32;
 constexpr Duration kLogPollInterval = 50ms;
 constexpr Duration kMinimumPauseTime = 500ms;
 
@@ -196,7 +199,8 @@ bool DiskLog::is_overdue() const {
   const std::deque<Frame>& frames = writes_.get_frames();
   return is_failing_ || metadata_.get_journal().has_failed() ||
          (!frames.empty() &&
-          get_now() - get_pause_time() - frames.front().arrival_time > options_.maximum_frame_age);
+          get_now() - get_pause_time() - std::max(frames.front().arrival_time, release_time_) >
+              options_.maximum_frame_age);
 }
 
 bool DiskLog::can_log_block(BlockKey key, const Block& block) const {
@@ -221,13 +225,11 @@ bool DiskLog::add_frames(ExtentId extent, std::span<const Block> blocks, SpaceCl
   }
   const LogBindings::Binding* const binding = bindings_.select_binding();
   if (binding == nullptr) return false;
-  // A small ring holds less than a burst, and one hung disk could fill it.
-  if (const uint64_t share = binding->ring->frame_count / kRingShareDivisor;
-      share < options_.maximum_frame_count) {
-    const size_t frame_count = writes_.get_frames().size() + blocks.size();
-    if (frame_count > share / 2) awaited_number_ = writes_.get_end_number();
-    if (frame_count > share) return false;
-  }
+  // One hung disk must not fill a small ring.
+  const size_t share = binding->ring->frame_count / kRingShareDivisor;
+  frame_limit_ = std::min(options_.maximum_frame_count, share);
+  if (share < kMinimumWaitingShare && writes_.get_frames().size() + blocks.size() > share)
+    return false;
   std::vector<bool> charges;
   for (const Block& block : blocks) {
     const BlockKey key{extent, block.index};
@@ -265,7 +267,7 @@ Task<Result<void>> DiskLog::log_frames(uint64_t first_number, uint64_t end_numbe
   };
   const ExtentId extent = is_dropped() ? ExtentId() : writes_.find_frame(first_number)->extent;
   while (!is_dropped() && !is_overdue() &&
-         first_number - writes_.get_first_number() >= options_.maximum_frame_count) {
+         first_number - writes_.get_first_number() >= frame_limit_) {
     co_await round_ended_.wait_for(kLogPollInterval);
   }
   const bool is_marked =
@@ -458,12 +460,12 @@ bool DiskLog::is_destaging_due() const {
   }
   return awaited_number_ > writes_.get_first_number() ||
          get_now() - frames.front().arrival_time >= options_.destaging_interval ||
-         frames.size() >= options_.maximum_frame_count / 2 || bindings_.needs_destaging();
+         frames.size() >= frame_limit_ / 2 || bindings_.needs_destaging();
 }
 
 bool DiskLog::is_destaging_urgent() const {
   const std::deque<Frame>& frames = writes_.get_frames();
-  return frames.empty() || frames.size() >= options_.maximum_frame_count || !barriers_.empty() ||
+  return frames.empty() || frames.size() >= frame_limit_ || !barriers_.empty() ||
          bindings_.has_full_ring() ||
          get_now() - frames.front().arrival_time >= options_.maximum_frame_age * 2 / 3;
 }
@@ -476,6 +478,7 @@ Task<Result<void>> DiskLog::destage_frames() {
   while (writes_.get_first_number() < end_number) {
     metadata_.release_logged_write(frames.front().is_charged);
     writes_.release_first_frame();
+    release_time_ = get_now();
   }
   co_return {};
 }

@@ -125,6 +125,10 @@ class DiskLog {
   bool is_failing_ = false;
   /// A drop or a direct write has resolved a frame since the last replay position.
   bool has_unreleased_frame_ = false;
+  /// The writers of further frames wait. Direct writes would take the disk from the destaging.
+  size_t frame_limit_ = options_.maximum_frame_count;
+  /// When a frame was last released.
+  TimePoint release_time_;
   TimePoint writing_end_time_;
   TimePoint poll_time_ = TimePoint::max();
   LogStatistics statistics_;

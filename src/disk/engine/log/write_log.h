@@ -28,9 +28,9 @@ struct WriteLogOptions {
   Duration idle_timeout = 1min;
 
   Duration destaging_interval = 2s;
-  /// A disk with an older frame logs no write.
+  /// A disk logs no write if it has an older frame, and has released none in this time.
   Duration maximum_frame_age = 6s;
-  /// Of one disk. Further writes wait.
+  /// Of one disk, which also gets at most a third of a ring. Further writes wait.
   size_t maximum_frame_count = 1024;
 
   /// A ring stalls if a request takes this long, or if a frame waits for `full_timeout`.
