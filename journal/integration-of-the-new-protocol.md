@@ -18,7 +18,7 @@ Nearly all failing tests were outdated, and the real faults came from elsewhere:
 | A review of the changed tests | The ownership monitor and several scripted tests had become weaker than those of 0.3. |
 
 A wrong guess: seeds that never recovered looked like a fault of the new synchronization. They had destroyed both disks of a short set,
-for which an extent waits on purpose. The scenario now returns one of them.
+for which an extent waits on purpose. The scenario now returns one of them if the set is still lost after 10 s, and requires a critical status before that.
 
 The reproduction of seed 9104467 on real processes expected `EPERM` for the fenced write. A session now reports `EIO`, since a member has stored
 the write and its outcome is unknown. With that expectation, reads before and after the stop of another server both return the acknowledged block.
@@ -38,7 +38,8 @@ These are the medians of three alternating runs of the 64 KiB mix. The new build
 | Median read at 10,000 a second, us | 376; 624 | 408; 664 | 424; 680 |
 | Median write there, us | 552; 808 | 632; 904 | 664; 944 |
 
-The new protocol adds about 16 us to a median read and 30 to 40 to a median write, or 2 to 5%. The p99 at 10,000 a second varied from 3 to 77 ms in all three builds,
+The new protocol adds about 16 us to a median read and 30 to 40 to a median write, or 2 to 5%. At saturation, the p99 is 12 to 33% higher.
+The p99 at 10,000 a second varied from 3 to 77 ms in all three builds,
 so runs of 3 s say nothing about it.
 
 **The CPU time of 0.2 is not regained.** Nearly all of the 20% came with 0.3, in which each write waits for a journal commit, and SSDs do not use the write log.
