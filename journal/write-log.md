@@ -99,7 +99,8 @@ all writes were direct. 2,048 concurrent scattered writes to eight disks of 8 Gi
 | **Writers wait there**; with flash | 606; 853 | 6.5; 5.3 |
 
 A disk now counts as overdue only if it has released no frame for 6 s, since a frame can wait that long for its turn.
-Waiting on every ring failed in seed 500000111: a ring of under 30 frames stayed full for 4 s, probably with the parts and marks of unacknowledged runs. Rings below 96 frames therefore keep the direct path.
+Waiting on every ring failed in seed 500000111: a ring of under 30 frames stayed full for 4 s, probably with the parts and marks of unacknowledged runs. With batches on such a ring, a read timed out in seed 500000021.
+Rings below 96 frames therefore keep the direct path and do not batch. The random simulation has only such rings, so only the engine's tests and real processes cover batches.
 
 ## What failed
 

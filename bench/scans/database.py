@@ -59,8 +59,10 @@ def run_pgbench(directory: Path, client_count: int, seconds: int) -> Figures:
 
 
 def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
-    variants = {"hard_disks": (testbed.binary, {}),
-                "flash": (testbed.binary, {"flash_size": "256MiB"})}
+    variants: dict[str, tuple[Path, dict[str, str]]] = {
+        "hard_disks": (testbed.binary, {}),
+        "flash": (testbed.binary, {"flash_size": "256MiB"}),
+    }
     if arguments.other_binary:
         variants["other"] = arguments.other_binary, {}
     with contextlib.ExitStack() as stack:

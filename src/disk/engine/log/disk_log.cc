@@ -14,9 +14,6 @@ namespace {
 /// A longer run would occupy the ring for longer than the seeks that it saves.
 constexpr size_t kMaximumLoggedBlocks = 7;
 constexpr uint64_t kRingShareDivisor = 3;
-/// Writes that exceed a smaller share are direct, because their parts and marks could fill the ring
-/// before any of them is acknowledged.
-constexpr size_t kMinimumWaitingShare = 32;
 constexpr Duration kLogPollInterval = 50ms;
 constexpr Duration kMinimumPauseTime = 500ms;
 
@@ -227,9 +224,13 @@ bool DiskLog::add_frames(ExtentId extent, std::span<const Block> blocks, SpaceCl
   if (binding == nullptr) return false;
   // One hung disk must not fill a small ring.
   const size_t share = binding->ring->frame_count / kRingShareDivisor;
-  frame_limit_ = std::min(options_.maximum_frame_count, share);
-  if (share < kMinimumWaitingShare && writes_.get_frames().size() + blocks.size() > share)
-    return false;
+  const bool can_wait = binding->ring->frame_count >= kMinimumQueueingRingSize;
+  frame_limit_ = std::min(options_.maximum_frame_count, can_wait ? share : SIZE_MAX);
+  if (share < frame_limit_) {
+    const size_t frame_count = writes_.get_frames().size() + blocks.size();
+    if (frame_count > share / 2) awaited_number_ = writes_.get_end_number();
+    if (frame_count > share) return false;
+  }
   std::vector<bool> charges;
   for (const Block& block : blocks) {
     const BlockKey key{extent, block.index};

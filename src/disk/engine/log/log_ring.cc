@@ -283,8 +283,9 @@ Task<void> LogRing::run_requests() {
 }
 
 Duration LogRing::get_batch_interval() const {
-  if (handle_->is_flash || (scheduler_.get_client_utilization() < kMinimumBatchingUtilization &&
-                            !scheduler_.is_copying())) {
+  if (handle_->is_flash || size_ < kMinimumQueueingRingSize ||
+      (scheduler_.get_client_utilization() < kMinimumBatchingUtilization &&
+       !scheduler_.is_copying())) {
     return 0s;
   }
   const size_t ring_count = log_.count_rings();

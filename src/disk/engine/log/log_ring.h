@@ -9,6 +9,9 @@ namespace evac::store {
 
 class SlotAllocator;
 
+/// A smaller ring holds less than a burst of writes. None waits for its batches or its space.
+inline constexpr uint64_t kMinimumQueueingRingSize = 96;
+
 /// Returns free slots for the ring of a store that has none, or nothing if it gets no ring.
 std::optional<SlotRange> plan_ring(const Layout& layout, const SlotAllocator& allocator,
                                    bool is_rotational, const WriteLogOptions& options);
