@@ -198,6 +198,12 @@ Task<void> LogRing::resume_ring(RingContents contents) {
   // A power loss can garble the mark, and an invalid header after it would then lose the ring.
   co_await format_frames(contents.has_valid_header);
   if (needs_mark) co_await write_mark();
+  // Writers would wait in vain for a ring that has no room to relocate these frames.
+  const uint64_t frame_limit = size_ >= kMinimumQueueingRingSize ? size_ / 2 : 0;
+  while (pins_.size() > frame_limit || (get_free_count() <= spare_count_ && !can_relocate())) {
+    co_await sleep_for(kRingMonitorInterval);
+    erase_unneeded_streams();
+  }
 }
 
 Task<void> LogRing::restart_ring(RingContents contents) {
