@@ -78,6 +78,11 @@ class Shape:
             for offset in offsets
         ]
 
+    def get_addressed_bytes(self) -> int:
+        """Of all clients."""
+        stride = 1 if self.is_full else WORKING_SET_STRIDE
+        return self.get_volume_count() * self.disk_gib * GIB // stride
+
     def get_volume_count(self) -> int:
         return self.disk_count // DISKS_PER_VOLUME
 
@@ -177,8 +182,16 @@ def prepare_image(cluster: BenchCluster, shape: Shape, parent_directory: Path) -
     return image_directory
 
 
-def restore_image(cluster: BenchCluster, image_directory: Path, disk_model: str) -> None:
+def restore_image(
+    cluster: BenchCluster, image_directory: Path, disk_model: str, read_cache_bytes: int | None = 0
+) -> None:
+    """`read_cache_bytes` is for each disk, and None for a release without that cache.
+
+    The default cache would hold an unrealistic share of the small working set.
+    """
     copy_directory(image_directory, cluster.directory)
     for path in cluster.directory.glob("cluster/storage-*/config.toml"):
         text = path.read_text()
+        if read_cache_bytes is not None:
+            text = f'read_cache_size = "{read_cache_bytes}"\n{text}'
         path.write_text(re.sub(r'(simulated_disk_model = )"\w+"', rf'\1"{disk_model}"', text))

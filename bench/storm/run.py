@@ -44,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--disk-count", type=int, default=120, help="a multiple of --disks-per-server")
     add("--disks-per-server", type=int, default=20, help="on up to four threads")
     add("--flash-mib", type=int, default=0, help="size of each server's flash log device")
+    add("--read-cache-share", type=float, default=0, help="of the data that clients address")
     add("--disk-gib", type=int, default=256, help="data on each flagged disk")
     add("--full-disk-gib", type=int, default=16, help="data on every disk for mixed-sizes")
     add("--extent-mib", type=int, default=1024, help="extent size")
@@ -84,7 +85,7 @@ def run_scenarios() -> int:
     binaries = [binary for binary in (arguments.other_binary, arguments.binary) if binary]
     options = RunOptions(
         arguments.baseline_seconds, arguments.drain_timeout, arguments.sample_verification,
-        arguments.binary.resolve(),
+        arguments.binary.resolve(), arguments.read_cache_share,
     )
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     results: list[JsonObject] = []

@@ -52,6 +52,8 @@ class RunOptions:
     is_verification_sampled: bool
     # Generates the load, whichever program the cluster runs.
     load_binary: Path
+    # The size of all read caches, relative to the data that clients address.
+    read_cache_share: float
 
 
 def make_storm(load_factor: float, targets: Targets, flash_targets: Targets) -> Scenario:
@@ -88,7 +90,9 @@ def run_scenario(
     scenario: Scenario, cluster: BenchCluster, shape: Shape, image_directory: Path,
     options: RunOptions,
 ) -> JsonObject:
-    restore_image(cluster, image_directory, scenario.disk_model)
+    cache_bytes = round(options.read_cache_share * shape.get_addressed_bytes() / shape.disk_count)
+    has_cache = cluster.binary == options.load_binary
+    restore_image(cluster, image_directory, scenario.disk_model, cache_bytes if has_cache else None)
     trace_path = cluster.directory / "trace.csv"
     load_generator = BenchCluster(options.load_binary, cluster.directory)
     load_flags: JsonObject = {"prefilled": True, "state": cluster.directory / "state.json"}

@@ -30,7 +30,8 @@ Task<Result<ReadAttempt::Contents>> ReadAttempt::run(std::span<std::byte> destin
                                                      DiskId prefetching_disk,
                                                      const Supervisor& supervise) {
   const ExtentEntry& entry = round_.get_entry();
-  ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()}, prefetching_disk);
+  ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()}, prefetching_disk,
+                                  hash_value(round_.get_extent()) + first_index_);
   const bool is_prefetched = ranking_[0] == prefetching_disk;
   const int64_t time_factor = get_range_time_factor(blocks_.size());
   const auto get_hedge_delay = [&] { return time_factor * selector_.get_hedge_delay(); };

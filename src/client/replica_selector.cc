@@ -28,7 +28,7 @@ constexpr Duration kMinimumStagger = 1ms;
 
 double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now, bool is_prefetching) {
   const Load& load = loads_[disk];
-  double cost = load.pending_reads + get_random().draw_fraction();
+  double cost = load.pending_reads;
   if (now < load.status_time + kQueueLengthLifetime) cost += load.queue_length;
   if (now < load.status_time + kHealthLifetime && (load.is_flagged || load.is_slow)) {
     cost += kUnhealthyCost;
@@ -48,11 +48,16 @@ bool ReplicaSelector::check_down(DiskId disk) {
   return connection->is_down();
 }
 
-DiskList ReplicaSelector::rank_disks(DiskList disks, DiskId prefetching_disk) {
+DiskList ReplicaSelector::rank_disks(DiskList disks, DiskId prefetching_disk,
+                                     std::optional<uint64_t> block_hash) {
   const TimePoint now = get_now();
   boost::container::small_vector<std::pair<double, DiskId>, 6> ranking;
   for (const DiskId disk : disks) {
-    ranking.emplace_back(estimate_cost(disk, now, disk == prefetching_disk), disk);
+    const double fraction =
+        block_hash && is_rotational(disk)
+            ? Random(*block_hash + mix_bits(std::to_underlying(disk))).draw_fraction()
+            : get_random().draw_fraction();
+    ranking.emplace_back(estimate_cost(disk, now, disk == prefetching_disk) + fraction, disk);
   }
   std::ranges::sort(ranking);
   for (size_t index = 0; index < disks.size(); ++index) disks[index] = ranking[index].second;

@@ -21,7 +21,9 @@ class ReplicaSelector {
   explicit ReplicaSelector(DiskDirectory& directory) : directory_(directory) {}
 
   /// Returns `disks`, best first. `prefetching_disk` is the best unless it is slow or unreachable.
-  DiskList rank_disks(DiskList disks, DiskId prefetching_disk = DiskId::none);
+  /// Equal hard disks are ordered by `block_hash`, so that only one of them caches the block.
+  DiskList rank_disks(DiskList disks, DiskId prefetching_disk = DiskId::none,
+                      std::optional<uint64_t> block_hash = {});
 
   /// Returns true, and starts a reconnection, if the connection to `disk` is down.
   bool check_down(DiskId disk);

@@ -54,6 +54,7 @@ class ReplicaRound {
   Task<void> wait_for_responses();
 
   DiskDirectory& get_directory() const { return directory_; }
+  ExtentId get_extent() const { return header_.extent; }
   const ExtentEntry& get_entry() const { return entry_; }
   /// One element for each pending request.
   const DiskList& get_pending_disks() const { return pending_; }

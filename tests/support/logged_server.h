@@ -65,7 +65,8 @@ struct LoggedServer {
         EVAC_CHECK((co_await format_disk(*device, superblock)).has_value());
       }
       auto opened = co_await open_block_store(
-          std::move(device), {kTestClusterId, kExtentBlocks, /*disk_key=*/"", log.get()});
+          std::move(device),
+          {kTestClusterId, kExtentBlocks, /*disk_key=*/"", log.get(), read_cache_bytes});
       EVAC_CHECK(opened || opened.error().code == ErrorCode::unavailable);
       if (opened) disk.store = std::move(*opened);
     }
@@ -118,6 +119,7 @@ struct LoggedServer {
 
   VirtualRuntime runtime;
   WriteLogOptions options;
+  uint64_t read_cache_bytes = 0;
   /// A power loss tears a write only during this part of its service time.
   Duration maximum_latency = 100us;
   std::unique_ptr<WriteLog> log;

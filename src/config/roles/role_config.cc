@@ -146,6 +146,7 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
                      "only simulated disks can be compact; set simulated_disk_model");
   }
   config.disk_overrides = read_disk_overrides(table, "disk_kind", "disk_queue_depth");
+  table.read_optional("read_cache_size", config.read_cache_bytes, parse_size);
   table.read_optional("encrypt_disks", shard.encrypts_new_disks, parse_boolean);
   config.revocation_timeout = read_revocation_timeout(table);
   return config;

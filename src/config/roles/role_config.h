@@ -37,6 +37,8 @@ struct StorageConfig {
   bool has_compact_disks = false;
   /// For the disks that do not set their own.
   DiskOverrides disk_overrides;
+  /// See StoreOptions::read_cache_bytes.
+  std::optional<uint64_t> read_cache_bytes;
   Duration revocation_timeout = kDefaultRevocationTimeout;
 };
 

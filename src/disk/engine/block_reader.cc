@@ -87,7 +87,13 @@ Task<Result<Block>> BlockReader::read_block(VersionKey key, IoPriority priority,
   const auto report_start = [&] {
     if (on_start) std::exchange(on_start, {})();
   };
+  const bool uses_cache = priority == IoPriority::client && key.limit == kHeadLimit;
   while (!metadata_.get_journal().has_failed()) {
+    if (const Block* cached = uses_cache ? cache_.find_block(key.block) : nullptr) {
+      Block block = *cached;
+      report_start();
+      co_return block;
+    }
     const bool is_queued = needs_device_read(key);
     if (is_queued) co_await acquire_stream(stream, priority);
     const IndexEntry entry = get_entry(key);
@@ -105,7 +111,10 @@ Task<Result<Block>> BlockReader::read_block(VersionKey key, IoPriority priority,
       co_return std::move(*block);
     } else {
       report_start();
-      if (auto block = co_await read_slot(stream, key, entry)) co_return std::move(*block);
+      if (auto block = co_await read_slot(stream, key, entry)) {
+        if (uses_cache) cache_.insert_block(key.block, entry, *block);
+        co_return std::move(*block);
+      }
       if (get_entry(key) != entry || metadata_.get_journal().has_failed()) continue;
     }
     co_return make_error(ErrorCode::corrupt,

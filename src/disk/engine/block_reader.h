@@ -2,6 +2,7 @@
 
 #include "disk/engine/metadata.h"
 #include "disk/engine/pending_read.h"
+#include "disk/engine/read_cache.h"
 
 namespace evac::store {
 
@@ -19,6 +20,7 @@ class BlockReader {
         metadata_(metadata),
         report_wrong_data_(std::move(report_wrong_data)) {}
 
+  ReadCache& get_cache() { return cache_; }
   /// Implements BlockIo::read_block.
   Task<Result<Block>> read_block(VersionKey key, IoPriority priority,
                                  std::function<void()> on_start = {});
@@ -86,6 +88,7 @@ class BlockReader {
   IoScheduler& scheduler_;
   Metadata& metadata_;
   std::function<void(bool)> report_wrong_data_;
+  ReadCache cache_{metadata_.get_index()};
   /// The blocks that read errors have marked as corrupt. An element expires with its mark or entry.
   std::map<VersionKey, ReadErrors> read_errors_;
   /// The size of `read_errors_` after its last scan for expired elements. The next scan waits until

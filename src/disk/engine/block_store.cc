@@ -15,11 +15,14 @@ namespace {
 
 /// Examining this many blocks takes about 0.2 ms, for which the thread's clients wait.
 constexpr size_t kReclaimedBlocksPerRound = 256;
+/// The default read cache is this fraction of a hard disk, up to the maximum.
+constexpr uint64_t kDiskBytesPerReadCacheByte = 8192;
+constexpr uint64_t kMaximumDefaultReadCacheBytes = 256 * kMiB;
 
 class DiskStore final : public BlockStore {
  public:
   DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state,
-            WriteLog* write_log, bool has_new_ring)
+            WriteLog* write_log, bool has_new_ring, std::optional<uint64_t> read_cache_bytes)
       : device_(std::make_unique<MonitoredDevice>(std::move(device))),
         layout_(layout),
         superblock_writer_(*device_, layout),
@@ -32,6 +35,10 @@ class DiskStore final : public BlockStore {
     if (write_log != nullptr && layout_.log_ring) {
       ring_.emplace(layout_, scheduler_, *write_log, has_new_ring);
     }
+    if (!scheduler_.is_rotational()) return;
+    reader_.get_cache().set_capacity(read_cache_bytes.value_or(
+        std::min(device_->get_properties().size_bytes / kDiskBytesPerReadCacheByte,
+                 kMaximumDefaultReadCacheBytes)));
   }
 
   Uuid get_uuid() const override { return layout_.uuid; }
@@ -416,7 +423,7 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
   const bool has_new_ring = EVAC_CO_TRY(co_await store::create_ring(
       *disk.device, layout, state.allocator.value(), state.is_salvaged ? nullptr : log));
   auto opened = std::make_unique<store::DiskStore>(std::move(disk.device), layout, std::move(state),
-                                                   log, has_new_ring);
+                                                   log, has_new_ring, options.read_cache_bytes);
   // The new journal keeps no write until its checkpoint is complete.
   if (is_new_journal) EVAC_CO_TRY(co_await opened->wait_for_checkpoint());
   EVAC_CO_TRY(co_await opened->replay_log());

@@ -81,6 +81,8 @@ struct StoreOptions {
   std::string disk_key;
   /// Without it, all writes are direct, and a disk that is bound to a ring has lost that ring.
   WriteLog* write_log = nullptr;
+  /// The size of a hard disk's read cache. By default, it follows the size of the disk.
+  std::optional<uint64_t> read_cache_bytes;
 };
 
 /// Makes an empty store of a device that store::read_superblock has found blank.

@@ -42,6 +42,7 @@ struct RunOptions {
 Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config, std::string path,
                                                      std::unique_ptr<Device> device,
                                                      StoreOptions options) {
+  options.read_cache_bytes = config.read_cache_bytes;
   auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
   if (!contains_disk_path(config.first_shard.disks, path)) {
     EVAC_CO_TRY(co_await EventLoop::get_current().run_blocking(

@@ -143,6 +143,8 @@ Task<Result<std::unique_ptr<Device>>> SimulatedCluster::open_device(
 
 Task<Result<std::unique_ptr<BlockStore>>> SimulatedCluster::open_store(
     size_t server_index, std::string path, std::unique_ptr<Device> device, StoreOptions options) {
+  // The disks are too small for a default cache.
+  if (layout_.write_log) options.read_cache_bytes = 4 * kBlockSize;
   auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
   co_return wrap_store_ ? wrap_store_(*find_slot(server_index, path), std::move(store))
                         : std::move(store);

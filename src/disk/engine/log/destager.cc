@@ -103,6 +103,7 @@ Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Place
     if (is_durable && needs_record(*frame)) {
       claim.is_charged = std::exchange(frame->is_charged, false);
       metadata_.complete_claim(claim);
+      read_cache_.update_block(claim.key, claim.entry, frame->block);
     } else {
       metadata_.abandon_claim(claim);
     }

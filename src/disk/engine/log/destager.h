@@ -14,6 +14,7 @@ class Destager {
       : layout_(layout),
         scheduler_(scheduler),
         metadata_(metadata),
+        read_cache_(reader.get_cache()),
         flusher_(flusher),
         spill_policy_(layout, scheduler, metadata, reader, flusher),
         is_urgent_(std::move(is_urgent)) {}
@@ -42,6 +43,7 @@ class Destager {
   const Layout& layout_;
   IoScheduler& scheduler_;
   Metadata& metadata_;
+  ReadCache& read_cache_;
   CacheFlusher& flusher_;
   SpillPolicy spill_policy_;
   std::function<bool()> is_urgent_;
