@@ -43,12 +43,42 @@ because a disk cannot tell it from a scan that would stop the drain for ever.
 instead tracks the writes within the last cache size of transfers, and reads other slots if a read-back would meet one. This assumes that the drive evicts its oldest
 data first. A read-back after the cutover would reach 26 MB/s (prototype), but frees the old copy no sooner.
 
-## Result
+## What limits the rate
 
-On real processes, the one undisturbed run of three gave [16.3 MB/s, and 18.8 with flash](../docs/performance.md#storm), against 20.3 and 22.2 simulated.
-With hard disks only, 8 of its 73 s followed the last copy; the rest of the gap is not traced. The drains were short and had extents of 128 MiB.
-On 24 disks of 192 MiB that take 40 ms more per request, a drain raised the p99 from 1.4 / 1.8 to 2.3 / 2.8 s (one run on a loaded host). Release 0.3 had
-an idle read p99 of 0.2 s there and 7 s in the drain, so the log has made the idle case worse.
+A simulated disk at the reference load spends 42% of its time on the transfers of copies, 29% on client reads, 20% on 16 seeks a second back to a copy, 5% on the log and 3.5% on destaging.
+None of these trials was kept, because each gains little or takes the ratio that real processes need for their jitter:
+
+| Change, from 20.2 MB/s and a read p99 ratio of 1.17 (simulated, one seed) | MB/s | Ratio |
+|---|---|---|
+| A read wait of 11 or 14 ms | 21.1; 21.7 | 1.22; 1.27 |
+| The second and third replica of a tied read wait 2 and 4 ms longer, and do not count as a second client. It needs a field in the request. | 21.7 | 1.23 |
+| The third or ninth waiting client ends the wait, instead of the second | 20.3 | 1.19 |
+| Ties 0.5 or 2 ms apart | 20.0; 20.5 | 1.15 |
+| Destaging every 4 or 6 s beside copies, which a lost ring would lose too | 20.8; 20.9 | 1.17 |
+| Batches of 30 MiB | 20.4 | 1.17 |
+
+Only fewer reads change more; see the [read cache](read-cache.md).
+
+## Other loads
+
+These figures are simulated with the production servers, controllers and clients in virtual time, one seed each. Pairs are the read / write p99 in ms.
+
+| Symptom | Cause | Change | Its own effect |
+|---|---|---|---|
+| Requests of 4 KiB to 1 MiB had an idle write p99 of 240 | One write in 20 was a long run, and direct. | Long runs are logged while they are rare. | 77, with 20 instead of 10 disks a server |
+| A study raised other reads to 126 on 18 disks | A volume that uses over a quarter of a disk only alternated with the prefetches. | Others overtake a prefetch. | 92 for four service times and 76 for ten; the study took 0.9 s in all three. It is six, because a study also meets saturating volumes. |
+| The first seconds of a drain raised the write p99 from 41 to 71 | Writes to a new target are direct until it has a durable block, which took up to 8 s. | The first batch is flushed at once. | 55 |
+| The same with large extents | All moves began together, but a thread starts only four copies a second. | The controller adds moves gradually. | Not measured by itself |
+| On 192 MiB disks that take 40 ms more, the idle write p99 was 1,369, against 605 without a log | A ring of 22 frames gave a disk 7. The other writes were direct, and the disks paid for both paths. | A small disk gets up to 96 frames. | 220 |
+| A drain there raised a skewed load from 103 / 227 to 2,015 / 1,984 | The spill area of 57 slots was full, and the busiest disks fell back to direct writes. | A small disk gets up to 256 slots. | 118 / 496 |
+
+Wrong guesses for that overload: twice the share of the ring gave 384 / 1,089, and a flush each second instead of each 0.3 s made it worse. The minimum share of copies was the first suspect,
+since 5% of transfers are 37% of such a disk. It now counts the delay, but that changed little here. With direct writes, the 19 remaining disks are overloaded even without copies.
+
+The first write to a target is still direct. Committing the join when a move starts would remove that, but the cancellation of a missing ring's frames relies on every
+logged extent having a block. It matters only where most extents move within seconds.
+
+A test of prefetches found a starved flush: a client whose requests follow each other at once made the flush return each grant, which restarted its wait.
 
 ## Spill area
 

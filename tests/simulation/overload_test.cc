@@ -17,13 +17,13 @@ class OverloadTest : public LoadedClusterTest {
 
   explicit OverloadTest(size_t server_count = 8, uint32_t extent_blocks = 32)
       : LoadedClusterTest({.server_count = server_count,
-                             .rack_count = std::min<size_t>(server_count, 4),
-                             .disks_per_server = kDisksPerServer,
-                             .disk_size = 1 * kGiB,
-                             .disk_model = DiskModel::nearline,
-                             .extent_blocks = extent_blocks,
-                             .settings = {.is_rebalancing_enabled = false},
-                             .keeps_runtime_files = true}) {}
+                           .rack_count = std::min<size_t>(server_count, 4),
+                           .disks_per_server = kDisksPerServer,
+                           .disk_size = 1 * kGiB,
+                           .disk_model = DiskModel::nearline,
+                           .extent_blocks = extent_blocks,
+                           .settings = {.is_rebalancing_enabled = false},
+                           .keeps_runtime_files = true}) {}
 
   /// Expects that no backlog is left for the requests that start from `time` on.
   void expect_recovery(Duration time) const {

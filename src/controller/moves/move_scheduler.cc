@@ -20,6 +20,14 @@ constexpr size_t kMaximumPlanningMoves = 1536;
 constexpr Duration kMaximumQueueingDelay = 25ms;
 constexpr size_t kExtentsPerRound = 2048;
 
+/// Each start of a large move takes CPU time, and makes writes direct until its target has a block.
+/// A drain of such extents thus begins with this many moves per disk, and adds more each second.
+constexpr uint64_t kMinimumRampedExtentSize = 128 * kMiB;
+constexpr double kInitialMovesPerDisk = 0.5;
+constexpr double kAddedMovesPerDisk = 0.25;
+/// Smaller fleets ramp up like one of this size.
+constexpr size_t kMinimumRampDiskCount = 16;
+
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaximumRetryDelay = 2s;
 constexpr Duration kRetryDelayPerDeferral = 200us;
@@ -70,6 +78,7 @@ Task<void> MoveScheduler::run() {
       rebuild_time = get_now();
     }
     if (!co_await is_thread_saturated()) start_moves();
+    update_ramp_limit();
     rebalancer_.set_scheduler_load(are_queues_outdated ? SchedulerLoad::queueing : get_load());
   }
 }
@@ -247,6 +256,20 @@ void MoveScheduler::erase_move(ExtentId extent) {
   planning_counts_[rank] -= running->is_planning ? 1 : 0;
 }
 
+void MoveScheduler::update_ramp_limit() {
+  const auto disk_count =
+      static_cast<double>(std::max(controller_.fleet.get_disks().size(), kMinimumRampDiskCount));
+  const double seconds = to_seconds(get_now() - std::exchange(ramp_time_, get_now()));
+  ramp_limit_ = std::min(ramp_limit_ + kAddedMovesPerDisk * disk_count * seconds,
+                         static_cast<double>(moves_.size()) + kInitialMovesPerDisk * disk_count);
+}
+
+bool MoveScheduler::exceeds_ramp_limit(Urgency urgency, size_t running_count) const {
+  return is_more_urgent(IoPriority::repair, urgency.priority) &&
+         static_cast<double>(running_count) >= ramp_limit_ &&
+         controller_.get_map().get_cluster()->get_extent_size() >= kMinimumRampedExtentSize;
+}
+
 void MoveScheduler::start_moves() {
   // While many shards look silent, the queues can hold millions of undecided extents.
   LoopSlicer slicer(kExtentsPerRound);
@@ -264,6 +287,7 @@ void MoveScheduler::start_moves() {
       if (slicer.add_steps(1)) return;
       const std::optional<Urgency> urgency = classify(extent);
       if (!urgency || urgency->rank != rank) continue;
+      if (exceeds_ramp_limit(*urgency, running_count)) return;
       if (!reachability_.admit_move(extent, urgency->kind)) continue;
       start_move(extent, *urgency);
       ++running_count;

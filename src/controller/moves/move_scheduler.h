@@ -67,6 +67,8 @@ class MoveScheduler {
   bool is_outdated(ExtentId extent, const ExtentMove& move) const;
   void cancel_outdated_moves(bool have_conditions_changed);
   Task<bool> is_thread_saturated() const;
+  void update_ramp_limit();
+  bool exceeds_ramp_limit(Urgency urgency, size_t running_count) const;
   void start_moves();
   void start_move(ExtentId extent, Urgency urgency);
   Task<void> run_move(ExtentId extent, RunningMove& running);
@@ -88,6 +90,9 @@ class MoveScheduler {
   std::vector<ExtentId> misplaced_extents_;
   size_t candidate_count_ = 0;
   size_t move_limit_ = 0;
+  /// A further limit for drains, which rises gradually.
+  double ramp_limit_ = 0;
+  TimePoint ramp_time_ = get_now();
   std::vector<ExtentId> ended_moves_;
   Signal progressed_;
   std::map<ExtentId, std::unique_ptr<RunningMove>> moves_;

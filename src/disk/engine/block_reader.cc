@@ -7,6 +7,7 @@
 #include "disk/engine/device_probe.h"
 #include "disk/engine/slot.h"
 #include "disk/engine/startup_io.h"
+#include "protocol/range_messages.h"
 
 namespace evac::store {
 namespace {
@@ -337,6 +338,8 @@ BlockReader::Chunk BlockReader::plan_chunk(std::span<const Target> targets,
 Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority,
                                      IoKind kind, std::function<void()> on_start) {
   IoStream stream(scheduler_, priority, kind, get_queue_id(targets[0].key));
+  // No other request of a client is that long.
+  if (targets.size() > kMaximumRangeBlocks) stream.mark_as_prefetch();
   // A client's blocks can wait in a connection, where each would pin a whole slab.
   BatchAllocator allocator(priority == IoPriority::client ? 0 : targets.size() * kSlotSize);
   for (bool has_waited = false; !metadata_.get_journal().has_failed();) {

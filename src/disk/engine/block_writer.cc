@@ -376,6 +376,8 @@ Task<Result<void>> BlockWriter::flush_claims(Request& request, bool is_urgent) {
   const FlushUrgency shared_urgency = is_more_urgent(IoPriority::repair, request.priority)
                                           ? FlushUrgency::planned
                                           : FlushUrgency::shared;
+  // Until an extent has a durable block, its clients' writes are direct.
+  is_urgent |= metadata_.is_logging() && !metadata_.has_durable_join(request.extent);
   co_await flusher_.wait_for_flush(is_urgent ? FlushUrgency::urgent : shared_urgency);
   const bool is_durable = scheduler_.get_cache_epoch() == request.cache_epoch;
   end_claims(request, std::exchange(request.unflushed_claims, {}), is_durable);

@@ -45,6 +45,8 @@ constexpr Duration kStarvedTurn = 16ms;
 constexpr double kMinimumCopyShare = 0.05;
 /// Just below what one critical copy gets at half load without delaying writes further.
 constexpr double kMinimumCriticalShare = 0.42;
+/// Includes the rotation.
+constexpr Duration kMaximumSeekTime = 25ms;
 /// For this long, copies that have had more than their share do not claim it.
 constexpr Duration kMaximumCopyLead = 5s;
 /// The time for which copies that are behind their share precede clients: about three seeks.
@@ -58,6 +60,8 @@ constexpr double kWriteHandicap = 0.5;
 constexpr double kWriteHandicapBesideCopies = 0.6;
 /// The writes that overtake a commit share it, which keeps a busy disk stable.
 constexpr double kCommitHandicap = 12;
+/// Exceeds the lead of a busy volume, which would otherwise only alternate with a prefetch.
+constexpr double kPrefetchHandicap = 6;
 /// A write is overdue after this many service times. It needs this disk and a commit, whereas a
 /// read can use any replica.
 constexpr int64_t kOverdueWriteAge = 6;
@@ -101,14 +105,16 @@ Task<void> IoStream::acquire() {
     co_await sleep_for(pause);
   }
   if (state_ == State::granted && scheduler_.can_continue(*this)) co_return;
-  scheduler_.enqueue_stream(*this);
+  scheduler_.enqueue_stream(*this, get_now());
   while (state_ != State::granted) {
     co_await granted_.wait();
     if (!is_background() || !scheduler_.is_rotational()) continue;
     // The request that has just completed can be followed by a journal commit in this round, which
     // must not wait for a background seek.
     co_await yield_round();
-    if (scheduler_.select_client_stream(true).stream != nullptr) scheduler_.enqueue_stream(*this);
+    if (scheduler_.select_client_stream(true).stream == nullptr) continue;
+    // Otherwise a client whose requests follow each other at once would starve a flush.
+    scheduler_.enqueue_stream(*this, get_queue_index() == 0 ? enqueue_time_ : get_now());
   }
 }
 
@@ -259,7 +265,10 @@ void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, u
     const double share =
         stream.priority_ == IoPriority::critical ? kMinimumCriticalShare : kMinimumCopyShare;
     // Seeks are not charged, or a client that leaves only time for a seek would stop the copy.
-    const Duration charge = from_seconds(to_seconds(get_transfer_time(size)) / share);
+    // The further delay of a slow disk is, or the share would take most of its time.
+    const Duration charged_time =
+        std::max(get_transfer_time(size), now - start_time - kMaximumSeekTime);
+    const Duration charge = from_seconds(to_seconds(charged_time) / share);
     virtual_time = is_rotational()
                        ? std::clamp(virtual_time + charge, now - kRotationalFloorInterval,
                                     now + kMaximumCopyLead)
@@ -303,10 +312,11 @@ Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
                   kMaximumClientWait);
 }
 
-Duration IoScheduler::get_queueing_handicap(IoKind kind) const {
-  if (!is_rotational() || kind == IoKind::read) return 0s;
+Duration IoScheduler::get_queueing_handicap(const IoStream& client) const {
+  if (!is_rotational() || (client.kind_ == IoKind::read && !client.is_prefetch_)) return 0s;
   double handicap = shares_[0].stream_count > 0 ? kWriteHandicapBesideCopies : kWriteHandicap;
-  if (kind == IoKind::journal_commit) handicap = kCommitHandicap;
+  if (client.kind_ == IoKind::journal_commit) handicap = kCommitHandicap;
+  if (client.is_prefetch_) handicap = kPrefetchHandicap;
   return from_seconds(handicap * to_seconds(service_time_));
 }
 
@@ -363,12 +373,12 @@ bool IoScheduler::can_continue(const IoStream& stream) {
   return get_remaining_time(stream.priority_) >= kRotationalSlotTime;
 }
 
-void IoScheduler::enqueue_stream(IoStream& stream) {
+void IoScheduler::enqueue_stream(IoStream& stream, TimePoint enqueue_time) {
   const TimePoint now = get_now();
   const bool is_continuing = stream.state_ == IoStream::State::granted;
   if (is_continuing) remove_stream(stream);
   stream.state_ = IoStream::State::queued;
-  stream.enqueue_time_ = now;
+  stream.enqueue_time_ = enqueue_time;
   if (stream.kind_ == IoKind::log) {
     queued_log_ = &stream;
     remaining_yield_count_ = is_continuing ? log_yield_count_ : 0;
@@ -385,7 +395,7 @@ void IoScheduler::enqueue_stream(IoStream& stream) {
       share.virtual_time = std::max(share.virtual_time, now);
     }
     Queue& queue = queues_[stream.get_queue_index()];
-    if (queue.streams.empty()) queue.waiting_since = now;
+    if (queue.streams.empty() || enqueue_time < now) queue.waiting_since = enqueue_time;
     queue.streams.insert(is_continuing ? queue.streams.begin() : queue.streams.end(), stream);
   } else {
     ++client_stream_count_;
@@ -483,7 +493,7 @@ IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_cli
     if (&client == queued_log_) return;
     if (skips_yielding_clients && yields_to_turn(client, virtual_time)) return;
     if (is_write_overdue && yields_to_overdue_write(client, virtual_time)) return;
-    const TimePoint deadline = client.arrival_time_ + get_queueing_handicap(client.kind_);
+    const TimePoint deadline = client.arrival_time_ + get_queueing_handicap(client);
     // Among the streams of a busy volume, one that needs no seek goes first.
     const std::pair order(std::max(deadline, turn_time),
                           client.end_offset_ == head_offset_ ? TimePoint{} : deadline);

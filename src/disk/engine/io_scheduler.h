@@ -42,6 +42,8 @@ class IoStream : public ListHook {
   IoStream(const IoStream&) = delete;
   ~IoStream() { release(); }
 
+  /// Lets the other clients overtake a read whose data is not needed at once.
+  void mark_as_prefetch() { is_prefetch_ = true; }
   /// Waits until the stream may send one request.
   Task<void> acquire();
   /// The next acquire() queues behind the waiting streams.
@@ -73,6 +75,7 @@ class IoStream : public ListHook {
   /// Orders the streams of clients. The later requests of a write, and its commit, keep the time of
   /// the first, so that the write passes through the queue once.
   TimePoint arrival_time_;
+  bool is_prefetch_ = false;
   bool has_failed_request_ = false;
   /// The end of the last request.
   std::optional<uint64_t> end_offset_;
@@ -171,14 +174,15 @@ class IoScheduler {
   bool yields_to_turn(const IoStream& client, TimePoint virtual_time) const;
   /// The time for which a running stream of `priority` may keep a client stream of `kind` waiting.
   Duration get_client_wait(IoPriority priority, IoKind kind) const;
-  /// A client stream of `kind` is overtaken by the reads that arrive within this time.
-  Duration get_queueing_handicap(IoKind kind) const;
+  /// `client` is overtaken by the reads that arrive within this time.
+  Duration get_queueing_handicap(const IoStream& client) const;
   /// The time for which a running stream of `priority` may use the disk without reconsidering.
   Duration get_remaining_time(IoPriority priority);
   Duration get_remaining_pause(IoPriority priority);
   /// True if the granted `stream` may send another request without queueing.
   bool can_continue(const IoStream& stream);
-  void enqueue_stream(IoStream& stream);
+  /// `enqueue_time` is earlier than now for a stream that has returned its grant unused.
+  void enqueue_stream(IoStream& stream, TimePoint enqueue_time);
   void remove_stream(IoStream& stream);
   void dequeue_stream(IoStream& stream);
   void dispatch_streams();

@@ -99,6 +99,7 @@ class Metadata final : private JournalWriter::Source {
 
   /// Includes the records that are not durable yet.
   const LogState& get_log_state() const { return log_state_; }
+  bool is_logging() const { return !log_state_.position.bindings.empty(); }
   JournalPosition append_log_position(const LogPosition& position);
   /// Charges each extent the index space of one cancellation. A disk that logs must call it.
   void reserve_cancellations() { reserves_cancellations_ = true; }

@@ -14,11 +14,16 @@ constexpr uint32_t kSlackDivisor = 16;
 constexpr uint32_t kSampledZoneCount = 64;
 /// The spill area takes this fraction of the slots.
 constexpr uint32_t kSpillAreaDivisor = 50;
+/// A smaller area is full within seconds, so it takes up to a larger fraction of a small disk.
+constexpr uint32_t kUsefulSpillSlots = 256;
+constexpr uint32_t kSmallSpillAreaDivisor = 10;
 /// It precedes the last slots, where the disk has or can get its ring of the write log.
 constexpr uint32_t kRingAreaDivisor = 128;
 
 SlotRange compute_spill_area(const Layout& layout) {
-  const uint32_t slot_count = layout.slot_count / kSpillAreaDivisor;
+  const uint32_t slot_count =
+      std::max(layout.slot_count / kSpillAreaDivisor,
+               std::min(kUsefulSpillSlots, layout.slot_count / kSmallSpillAreaDivisor));
   const uint32_t end_slot =
       std::min(layout.slot_count - layout.slot_count / kRingAreaDivisor,
                layout.log_ring ? layout.log_ring->first_slot : layout.slot_count);

@@ -34,6 +34,12 @@ class StoreSchedulingTest : public testing::Test, protected StoreFixture {
   }
   ~StoreSchedulingTest() override { store.reset(); }
 
+  void stop_logging() {
+    for (const std::unique_ptr<BlockStore>& host : log_hosts_) host->set_log_host_eligible(false);
+    while (store->get_log_statistics().binding_count > 0) runtime.run_for(10ms);
+    runtime.run_for(2s);  // The unbinding is committed.
+  }
+
   void rewrite_random_blocks(int count) {
     for (; count > 0; --count) {
       const ExtentId extent =
@@ -50,6 +56,25 @@ class StoreSchedulingTest : public testing::Test, protected StoreFixture {
     for (;;) total_count += (co_await store->read_blocks(extent, indices, priority)).size();
   }
 
+  /// Writes one block 500 times a second.
+  void expect_hot_block_latency(Duration limit) {
+    Duration longest_latency{};
+    const auto write_once = [&](uint64_t counter) -> Task<void> {
+      const TimePoint start_time = get_now();
+      EXPECT_TRUE(co_await store->write_block(make_extent(0), make_data_block(0, counter),
+                                              IoPriority::client, SpaceClass::client));
+      longest_latency = std::max(longest_latency, get_now() - start_time);
+    };
+    TaskScope scope;
+    while (counter_ < 1000) {
+      scope.spawn(write_once(++counter_));
+      runtime.run_for(2ms);
+    }
+    runtime.run_for(limit);
+    EXPECT_TRUE(scope.is_empty());
+    EXPECT_LT(longest_latency, limit);
+  }
+
   uint64_t counter_ = 1;
   WriteLog log_{{.uses_hard_disks = true}};
   std::array<std::unique_ptr<BlockStore>, 2> log_hosts_;
@@ -59,6 +84,14 @@ TEST_F(StoreSchedulingTest, WriteCostsAboutOneDeviceRequest) {
   write_request_count = 0;
   rewrite_random_blocks(2000);
   EXPECT_LT(write_request_count, 2100);
+}
+
+TEST_F(StoreSchedulingTest, DirectWriteCostsOneDeviceRequestAndOneCommit) {
+  stop_logging();
+  write_request_count = 0;
+  rewrite_random_blocks(2000);
+  EXPECT_GT(write_request_count, 4000);
+  EXPECT_LT(write_request_count, 6100);
 }
 
 TEST_F(StoreSchedulingTest, ReadsAgedExtentAlmostSequentially) {
@@ -73,22 +106,56 @@ TEST_F(StoreSchedulingTest, ReadsAgedExtentAlmostSequentially) {
   EXPECT_LT(get_now() - start_time, 150ms);  // The transfer alone takes 119 ms.
 }
 
-TEST_F(StoreSchedulingTest, MergesQueuedWritesToHotBlock) {
-  Duration longest_latency{};
-  const auto write_once = [&](uint64_t counter) -> Task<void> {
-    const TimePoint start_time = get_now();
-    EXPECT_TRUE(co_await store->write_block(make_extent(0), make_data_block(0, counter),
-                                            IoPriority::client, SpaceClass::client));
-    longest_latency = std::max(longest_latency, get_now() - start_time);
+TEST_F(StoreSchedulingTest, LogsLongRunsOnlyWhileTheyAreRare) {
+  const auto count_direct_runs = [&](Duration interval) {
+    const uint64_t first_count = store->get_log_statistics().direct_write_count;
+    for (int count = 0; count < 20; ++count, runtime.run_for(interval)) {
+      EXPECT_TRUE(
+          runtime.run(store->write_blocks(make_extent(0), make_data_blocks(0, 16, ++counter_),
+                                          IoPriority::client, SpaceClass::client)));
+    }
+    return store->get_log_statistics().direct_write_count - first_count;
   };
-  TaskScope scope;
-  while (counter_ < 1000) {
-    scope.spawn(write_once(++counter_));
-    runtime.run_for(2ms);
-  }
-  runtime.run_for(40ms);
-  EXPECT_TRUE(scope.is_empty());
-  EXPECT_LT(longest_latency, 40ms);
+  EXPECT_EQ(count_direct_runs(600ms), 0);
+  EXPECT_GE(count_direct_runs(0s), 13);
+}
+
+TEST_F(StoreSchedulingTest, FirstBatchOfADrainWaitsForNoDestaging) {
+  TaskScope reads;
+  uint64_t block_count = 0;
+  reads.spawn(read_repeatedly(IoPriority::client, 1, block_count));
+  rewrite_random_blocks(1);
+  while (store->get_log_statistics().dirty_block_count > 0) runtime.run_for(10ms);
+  const TimePoint start_time = get_now();
+  ASSERT_TRUE(runtime.run(store->write_blocks(make_extent(kExtentCount), make_data_blocks(0, 4, 1),
+                                              IoPriority::evacuation, SpaceClass::planned_move)));
+  EXPECT_LT(get_now() - start_time, 1500ms);
+}
+
+TEST_F(StoreSchedulingTest, PrefetchYieldsToTheReadsOfABusyVolume) {
+  TaskScope prefetch;
+  uint64_t block_count = 0;
+  prefetch.spawn(read_repeatedly(IoPriority::client, 64, block_count));
+  runtime.run_for(1s);
+  // Another volume keeps two reads queued.
+  const ExtentId other{VolumeId{77}, 0};
+  ASSERT_TRUE(write_batch(other, make_data_blocks(0, kExtentBlocks, 1)));
+  const TimePoint start_time = get_now();
+  const uint64_t first_count = block_count;
+  ASSERT_TRUE(runtime.run(run_concurrently(200, 2, [&](size_t number) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await store->read_block(other, number * 37 % kExtentBlocks, IoPriority::client));
+    co_return {};
+  })));
+  // The reads alone take 1.7 s.
+  EXPECT_LT(get_now() - start_time, 2800ms);
+  EXPECT_GT(block_count, first_count);
+}
+
+TEST_F(StoreSchedulingTest, MergesQueuedWritesToHotBlock) { expect_hot_block_latency(40ms); }
+
+TEST_F(StoreSchedulingTest, MergesQueuedDirectWritesToHotBlock) {
+  stop_logging();
+  expect_hot_block_latency(100ms);
 }
 
 TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {

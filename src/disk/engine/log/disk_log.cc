@@ -11,8 +11,12 @@
 namespace evac::store {
 namespace {
 
-/// A longer run would occupy the ring for longer than the seeks that it saves.
-constexpr size_t kMaximumLoggedBlocks = 7;
+/// A longer run occupies the ring for longer than the seeks that it saves. It is logged only while
+/// the disk gets at most one in each interval, apart from a burst.
+constexpr size_t kMaximumShortRunBlocks = 7;
+constexpr Duration kLongRunInterval = 500ms;
+constexpr int64_t kLongRunBurstCount = 6;
+constexpr size_t kMaximumLoggedBlocks = 16;
 constexpr uint64_t kRingShareDivisor = 3;
 constexpr Duration kLogPollInterval = 50ms;
 constexpr Duration kMinimumPauseTime = 500ms;
@@ -215,8 +219,17 @@ bool DiskLog::can_log_block(BlockKey key, const Block& block) const {
                               [&](const Barrier& barrier) { return barrier.scope.has_block(key); });
 }
 
+bool DiskLog::admit_run(size_t block_count) {
+  if (block_count <= kMaximumShortRunBlocks) return true;
+  // Direct runs count too, so that a bulk writer stays off the ring.
+  const TimePoint limit = get_now() + kLongRunBurstCount * kLongRunInterval;
+  long_run_time_ =
+      std::clamp(long_run_time_, get_now(), limit + kLongRunInterval) + kLongRunInterval;
+  return block_count <= kMaximumLoggedBlocks && long_run_time_ <= limit;
+}
+
 bool DiskLog::add_frames(ExtentId extent, std::span<const Block> blocks, SpaceClass space_class) {
-  if (blocks.empty() || blocks.size() > kMaximumLoggedBlocks || is_overdue() ||
+  if (blocks.empty() || !admit_run(blocks.size()) || is_overdue() ||
       !metadata_.has_durable_join(extent)) {
     return false;
   }

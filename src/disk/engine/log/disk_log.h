@@ -67,6 +67,8 @@ class DiskLog {
     Scope scope;
     bool is_dropped = false;
   };
+  /// Records a client's write, and returns false if its length keeps it from being logged.
+  bool admit_run(size_t block_count);
 
   /// Returns false, and reserves nothing, if the write must be direct.
   bool add_frames(ExtentId extent, std::span<const Block> blocks, SpaceClass space_class);
@@ -131,6 +133,8 @@ class DiskLog {
   TimePoint release_time_;
   TimePoint writing_end_time_;
   TimePoint poll_time_ = TimePoint::max();
+  /// Each long run advances it by an interval.
+  TimePoint long_run_time_;
   LogStatistics statistics_;
   std::vector<StreamPosition> opening_positions_;
   CommitPosition commit_position_;

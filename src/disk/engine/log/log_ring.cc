@@ -9,6 +9,10 @@ namespace {
 
 constexpr uint64_t kMaximumFlashRingBytes = kGiB;
 constexpr uint64_t kMaximumHardDiskRingBytes = 256 * kMiB;
+/// A smaller ring sends so many writes to the direct path that both together are slower than that.
+/// To reach this size, it takes up to a larger fraction of a small disk.
+constexpr uint64_t kUsefulRingSize = 96;
+constexpr uint32_t kSmallRingDivisor = 32;
 constexpr uint64_t kMinimumSpareCount = 4;
 constexpr Duration kRingMonitorInterval = 50ms;
 constexpr Duration kRingRetryInterval = 100ms;
@@ -48,6 +52,10 @@ std::optional<SlotRange> plan_ring(const Layout& layout, const SlotAllocator& al
     // Overwrites need free slots beside the ring.
     if (!is_rotational || !options.uses_hard_disks || allocator.get_free_count() < 3 * size) {
       return std::nullopt;
+    }
+    if (size >= kMinimumRingSize) {
+      size = std::max(size,
+                      std::min<uint64_t>(kUsefulRingSize, layout.slot_count / kSmallRingDivisor));
     }
   }
   if (size < kMinimumRingSize) return std::nullopt;

@@ -1,0 +1,90 @@
+// Drains leave clients their latency; see docs/io-scheduling.md. All times are
+// virtual.
+
+#include "simulation/loaded_cluster.h"
+#include "support/expected_failure.h"
+
+namespace evac::simulation::background_latency_test {
+namespace {
+
+class BackgroundLatencyTest : public LoadedClusterTest {
+ protected:
+  BackgroundLatencyTest(size_t server_count, uint64_t disk_size, DiskModel model,
+                        uint32_t extent_blocks)
+      : LoadedClusterTest({.server_count = server_count,
+                           .rack_count = 4,
+                           .disks_per_server = 3,
+                           .disk_size = disk_size,
+                           .disk_model = model,
+                           .extent_blocks = extent_blocks,
+                           .settings = {.is_rebalancing_enabled = false},
+                           .keeps_runtime_files = true,
+                           .write_log = WriteLogOptions{}}) {}
+
+  /// Drains every fifth disk.
+  Task<Result<void>> start_drain() {
+    for (const DiskId id : std::views::keys(map.get_disks())) {
+      if (std::to_underlying(id) % 5 == 1) drained_disks_.push_back(id);
+    }
+    EVAC_CO_TRY(
+        co_await get_controllers().call(ChangeDisksRequest{DiskAction::drain, drained_disks_}));
+    co_return {};
+  }
+
+  size_t count_undrained_copies() const {
+    size_t count = 0;
+    for (const DiskId id : drained_disks_) count += map.get_disk_extents(id).size();
+    return count;
+  }
+
+ private:
+  std::vector<DiskId> drained_disks_;
+};
+
+class SlowDiskDrainTest : public BackgroundLatencyTest {
+ protected:
+  SlowDiskDrainTest() : BackgroundLatencyTest(8, 192 * kMiB, DiskModel::hdd, 16) {}
+};
+
+TEST_F(SlowDiskDrainTest, DrainOverloadsNoDisk) {
+  run_loads({{.rate = 150, .volume_count = 1, .block_count = 2048}}, [&]() -> Task<Result<void>> {
+    inject_all_disks({.latency = 40ms});
+    co_await sleep_for(30s);
+    EVAC_CO_TRY(co_await start_drain());
+    const size_t copy_count = count_undrained_copies();
+    co_await sleep_for(20s);
+    EXPECT_LT(count_undrained_copies(), copy_count / 2);
+    co_return {};
+  });
+  EXPECT_LT(get_latency_ms(false, 0.99, 10s, 30s), 130);
+  EXPECT_LT(get_latency_ms(true, 0.99, 10s, 30s), 300);
+  EXPECT_LT(get_latency_ms(false, 0.99, 30s, 50s), 1.25 * get_latency_ms(false, 0.99, 10s, 30s));
+  EXPECT_LT(get_latency_ms(true, 0.99, 30s, 50s), 1500);
+  EXPECT_KNOWN_FAILURE(
+      EXPECT_LT(get_latency_ms(true, 0.99, 30s, 50s), 1.25 * get_latency_ms(true, 0.99, 10s, 30s)));
+}
+
+class LargeExtentLatencyTest : public BackgroundLatencyTest {
+ protected:
+  LargeExtentLatencyTest() : BackgroundLatencyTest(6, 16 * kGiB, DiskModel::nearline, 2048) {}
+};
+
+TEST_F(LargeExtentLatencyTest, DrainStartsItsMovesGradually) {
+  run_loads({{.volume_count = 1, .block_count = 1}}, [&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await get_controllers().call(
+        CreateVolumeRequest{.name = "thin", .size_bytes = 32 * kGiB}));
+    size_t highest_count = 0;
+    EVAC_CO_TRY(co_await start_drain());
+    for (const TimePoint end_time = get_now() + 1s; get_now() < end_time;
+         co_await sleep_for(100us)) {
+      highest_count = std::max(highest_count, map.get_moving_extents().size());
+    }
+    EXPECT_GE(highest_count, 9);
+    EXPECT_LE(highest_count, 14);
+    while (count_undrained_copies() > 0) co_await sleep_for(100ms);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation::background_latency_test
