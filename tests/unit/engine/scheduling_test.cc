@@ -15,8 +15,9 @@ constexpr uint32_t kExtentCount = 16;
 /// All times are virtual, so they are exact. Another hard disk has the server's write log.
 class StoreSchedulingTest : public testing::Test, protected StoreFixture {
  protected:
-  StoreSchedulingTest() : StoreFixture(kGiB, kExtentBlocks, DiskModel::hdd) {
-    options.write_log = &log_;
+  explicit StoreSchedulingTest(bool has_log = true)
+      : StoreFixture(kGiB, kExtentBlocks, DiskModel::hdd) {
+    if (has_log) options.write_log = &log_;
     for (std::unique_ptr<BlockStore>& host : log_hosts_) {
       auto device = std::make_unique<SimulatedDevice>(
           std::make_unique<MemoryDevice>(std::make_shared<MemoryDisk>(16 * kGiB)), model);
@@ -28,17 +29,11 @@ class StoreSchedulingTest : public testing::Test, protected StoreFixture {
       EVAC_CHECK(write_batch(make_extent(extent), make_data_blocks(0, kExtentBlocks, 1)));
     }
     // The first writes bind the disk to the rings.
-    for (; store->get_log_statistics().logged_write_count == 0; runtime.run_for(4s)) {
+    for (; has_log && store->get_log_statistics().logged_write_count == 0; runtime.run_for(4s)) {
       rewrite_random_blocks(1);
     }
   }
   ~StoreSchedulingTest() override { store.reset(); }
-
-  void stop_logging() {
-    for (const std::unique_ptr<BlockStore>& host : log_hosts_) host->set_log_host_eligible(false);
-    while (store->get_log_statistics().binding_count > 0) runtime.run_for(10ms);
-    runtime.run_for(2s);  // The unbinding is committed.
-  }
 
   void rewrite_random_blocks(int count) {
     for (; count > 0; --count) {
@@ -80,14 +75,18 @@ class StoreSchedulingTest : public testing::Test, protected StoreFixture {
   std::array<std::unique_ptr<BlockStore>, 2> log_hosts_;
 };
 
+class DirectSchedulingTest : public StoreSchedulingTest {
+ protected:
+  DirectSchedulingTest() : StoreSchedulingTest(/*has_log=*/false) {}
+};
+
 TEST_F(StoreSchedulingTest, WriteCostsAboutOneDeviceRequest) {
   write_request_count = 0;
   rewrite_random_blocks(2000);
   EXPECT_LT(write_request_count, 2100);
 }
 
-TEST_F(StoreSchedulingTest, DirectWriteCostsOneDeviceRequestAndOneCommit) {
-  stop_logging();
+TEST_F(DirectSchedulingTest, WriteCostsOneDeviceRequestAndOneCommit) {
   write_request_count = 0;
   rewrite_random_blocks(2000);
   EXPECT_GT(write_request_count, 4000);
@@ -153,10 +152,7 @@ TEST_F(StoreSchedulingTest, PrefetchYieldsToTheReadsOfABusyVolume) {
 
 TEST_F(StoreSchedulingTest, MergesQueuedWritesToHotBlock) { expect_hot_block_latency(40ms); }
 
-TEST_F(StoreSchedulingTest, MergesQueuedDirectWritesToHotBlock) {
-  stop_logging();
-  expect_hot_block_latency(100ms);
-}
+TEST_F(DirectSchedulingTest, MergesQueuedWritesToHotBlock) { expect_hot_block_latency(100ms); }
 
 TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {
   const ExtentId extent = make_extent(kExtentCount);
