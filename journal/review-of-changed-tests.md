@@ -91,3 +91,18 @@ By a developer (a model) of drains.
 |---|---|
 | `assert_three_copies` | A second status must show three copies again, without a retry. It comes from the controller that reported `ok`, since another can be a heartbeat behind. Every running controller must reach three copies after `fsck`; one sufficed before. |
 | `repeat_growth` | No sleep. It had hidden [a bug](reconcile-returns-before-confirmation.md). |
+
+## Restored with the write log
+
+An independent tester (a model) found these. They were restored by a developer (a model) of the log.
+
+| Check | Had become | Now |
+|---|---|---|
+| `swap_disks` | One of the two servers stopped its log first. | Both crash. That found a [ring without room](write-log.md#a-ring-that-waits-for-a-dead-disk). |
+| The limit of 8 frames | Raised to 1,024 at an `io_timeout` of 0.3 s | It applies at every timeout. |
+| Exemptions after a fault of a host | All disks of its server | Only a disk that opens bound to that host |
+| The waits for a ring and for a disk | An hour | The first is that of production for a host that hangs, and the second no longer exists. |
+| `HungDiskNeitherPinsRingNorLosesItsFrames` | 800 of 999 writes were logged. | All are. |
+| `RejoinBeforeUpgradeTest` | Lost its variant with a version floor | It has it for both old formats. |
+| `DrainDoesNotSpreadAWriteThatOnlyOneReplicaHolds` | Inverted, because a synchronization now copies an undecided write | Not restorable. `DrainAfterDecisionTest` requires that a drain spreads no write that a read has discarded. |
+| Two dead disks that form a short set | One returned at once. | It still returns, since the extent waits by design, but only after 10 s and with a critical status. |

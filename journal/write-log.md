@@ -144,6 +144,9 @@ A reopened ring at first wrote nothing until all its disks had replayed it. So o
 The first version named torn frames as void in the opening's mark. It passed the crash tests, and Spin refuted it in 28 steps: a second power loss garbles that mark,
 an invalid header at the end counts as a mark, and the torn frame becomes a corrupt block. The opening now overwrites the header of a torn frame first.
 
+Once the simulation swapped the disks of two crashed servers again, seed 500000183 had a write that waited for 2 s. Most likely a ring of 18 to 26 frames had resumed with those of the moved disk, and had
+no room to relocate them; the seed was not traced further. A resumed ring now takes no write while old frames fill half of it, or any part of a ring below 96 frames.
+
 A frame that stays for good kept the ring over half full in every second half of a lap, in which all disks destage at once. Frames older than 6 s are therefore moved from a half-full ring.
 
 ## Costs and limits
