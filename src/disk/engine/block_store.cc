@@ -18,6 +18,13 @@ constexpr size_t kReclaimedBlocksPerRound = 256;
 /// The default read cache is this fraction of a hard disk, up to the maximum.
 constexpr uint64_t kDiskBytesPerReadCacheByte = 8192;
 constexpr uint64_t kMaximumDefaultReadCacheBytes = 256 * kMiB;
+/// A smaller one would evict its blocks before their second read.
+constexpr uint64_t kMinimumDefaultReadCacheBytes = kMiB;
+
+uint64_t compute_read_cache_size(const Device& device) {
+  const uint64_t size = device.get_properties().size_bytes / kDiskBytesPerReadCacheByte;
+  return size < kMinimumDefaultReadCacheBytes ? 0 : std::min(size, kMaximumDefaultReadCacheBytes);
+}
 
 class DiskStore final : public BlockStore {
  public:
@@ -36,9 +43,7 @@ class DiskStore final : public BlockStore {
       ring_.emplace(layout_, scheduler_, *write_log, has_new_ring);
     }
     if (!scheduler_.is_rotational()) return;
-    reader_.get_cache().set_capacity(read_cache_bytes.value_or(
-        std::min(device_->get_properties().size_bytes / kDiskBytesPerReadCacheByte,
-                 kMaximumDefaultReadCacheBytes)));
+    reader_.get_cache().set_capacity(read_cache_bytes.value_or(compute_read_cache_size(*device_)));
   }
 
   Uuid get_uuid() const override { return layout_.uuid; }
@@ -409,6 +414,7 @@ Task<Result<void>> format_disk(Device& device, store::Superblock superblock) {
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options) {
   WriteLog* const log = options.write_log;
+  const std::optional<uint64_t> read_cache_bytes = options.read_cache_bytes;
   store::UnlockedDisk disk =
       EVAC_CO_TRY(co_await store::unlock_disk(std::move(device), std::move(options)));
   store::Layout& layout = disk.layout;
@@ -423,7 +429,7 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
   const bool has_new_ring = EVAC_CO_TRY(co_await store::create_ring(
       *disk.device, layout, state.allocator.value(), state.is_salvaged ? nullptr : log));
   auto opened = std::make_unique<store::DiskStore>(std::move(disk.device), layout, std::move(state),
-                                                   log, has_new_ring, options.read_cache_bytes);
+                                                   log, has_new_ring, read_cache_bytes);
   // The new journal keeps no write until its checkpoint is complete.
   if (is_new_journal) EVAC_CO_TRY(co_await opened->wait_for_checkpoint());
   EVAC_CO_TRY(co_await opened->replay_log());

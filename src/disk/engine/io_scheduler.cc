@@ -265,9 +265,10 @@ void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, u
     const double share =
         stream.priority_ == IoPriority::critical ? kMinimumCriticalShare : kMinimumCopyShare;
     // Seeks are not charged, or a client that leaves only time for a seek would stop the copy.
-    // The further delay of a slow disk is, or the share would take most of its time.
-    const Duration charged_time =
-        std::max(get_transfer_time(size), now - start_time - kMaximumSeekTime);
+    // A drain pays the further delay of a slow disk, or its share would take most of the time.
+    const Duration delay =
+        is_planned_priority(stream.priority_) ? now - start_time - kMaximumSeekTime : 0s;
+    const Duration charged_time = std::max(get_transfer_time(size), delay);
     const Duration charge = from_seconds(to_seconds(charged_time) / share);
     virtual_time = is_rotational()
                        ? std::clamp(virtual_time + charge, now - kRotationalFloorInterval,
