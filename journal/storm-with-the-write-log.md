@@ -73,12 +73,32 @@ These figures are simulated with the production servers, controllers and clients
 | A drain there raised a skewed load from 103 / 227 to 2,015 / 1,984 | The spill area of 57 slots was full, and the busiest disks fell back to direct writes. | A small disk gets up to 256 slots. | 118 / 496 |
 
 Wrong guesses for that overload: twice the share of the ring gave 384 / 1,089, and a flush each second instead of each 0.3 s made it worse. The minimum share of copies was the first suspect,
-since 5% of transfers are 37% of such a disk. It now counts the delay, but that changed little here. With direct writes, the 19 remaining disks are overloaded even without copies.
+since 5% of transfers are 37% of such a disk. A drain now pays the delay, which changed little here. Repairs must not, or one from sources that take 2 s never ends. With direct writes, the 19 remaining disks are overloaded even without copies.
 
 The first write to a target is still direct. Committing the join when a move starts would remove that, but the cancellation of a missing ring's frames relies on every
 logged extent having a block. It matters only where most extents move within seconds.
 
 A test of prefetches found a starved flush: a client whose requests follow each other at once made the flush return each grant, which restarted its wait.
+
+## Real processes
+
+[Performance](../docs/performance.md#storm) has the rates. Counters in the scheduler gave this share of a disk's time in the middle of the drain with 1 GiB extents:
+
+| | Copies and read-backs | Seeks to them | Client reads | Log | Destaging, flush and commit | Scrubbing and returns | Idle |
+|---|---|---|---|---|---|---|---|
+| Measured, one run | 37% | 19% | 28% | 5% | 4.5% | 1% | 5% |
+| Simulated | 42% | 20% | 29% | 5% | 3.5% | | |
+
+So a busy disk loses only idle time to the model. The rest of the gap is the tail of a drain with one wave of moves. At load 0.4 the flushed rate was no more than a sixth
+higher, and the read cache, which removed about a sixth of the disks' reads, gained only 5%. Those runs probably met the copy window of servers that were short of CPU time; that is not traced.
+
+The benchmark's flagged disks held half or less of the intended data, as they once did with release 0.3. A guess is that the fill, which loads only those disks, has them marked
+as slow and replaced. The benchmark now reports `drained_gib`.
+
+| Case, one run each | Result |
+|---|---|
+| 24 disks of 192 MiB that take 40 ms more, at Zipf 0.99, on a loaded host | The idle p99 is 106 / 231 ms, but a drain still raised it to 2,654 / 2,228, against 118 / 496 simulated. Not traced. A build without the larger spill area once failed writes after 30 s there. |
+| The emulated drives of the comparison with Ceph, with three disks a server and no flash | 10.3 MB/s of copied blocks at a p99 of 53 / 99 ms. Other reads had a p99 of 90 ms beside studies, against about 400 in 0.3. Ceph was not run again. |
 
 ## Spill area
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from harness.bench_cluster import BenchCluster
-from harness.cluster import BLOCK_SIZE, MIB, JsonObject
+from harness.cluster import BLOCK_SIZE, GIB, MIB, JsonObject
 from harness.image import Shape, list_extents
 from harness.request_trace import Mask, RequestTrace
 from host import read_resident_bytes
@@ -131,6 +131,7 @@ class Drain:
             for start in self.get_window_starts()
         ]
         return self.compute_completion_figures() | {
+            "drained_gib": round(self.total_bytes / GIB),
             "flush_rate_at_10s": self.get_flush_rate(start_time + 6, start_time + 10),
             "baseline_p99_ms": trace.get_percentiles(baseline, 99),
             "p99_ms": trace.get_percentiles(during, 99),
