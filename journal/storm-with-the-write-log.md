@@ -97,7 +97,7 @@ as slow and replaced. The benchmark now reports `drained_gib`.
 
 | Case, one run each | Result |
 |---|---|
-| 24 disks of 192 MiB that take 40 ms more, at Zipf 0.99, on a loaded host | The idle p99 is 106 / 231 ms, but a drain still raised it to 2,654 / 2,228, against 118 / 496 simulated. Not traced. A build without the larger spill area once failed writes after 30 s there. |
+| 24 disks of 192 MiB that take 40 ms more, at Zipf 0.99, on a loaded host | A drain raises the p99 from 105 / 231 to 122 / 475 ms. Before writers waited for a small ring, it reached 2,654 / 2,228, and without the larger spill area writes once failed after 30 s. |
 | The emulated drives of the comparison with Ceph, with three disks a server and no flash | 10.3 MB/s of copied blocks at a p99 of 53 / 99 ms. Other reads had a p99 of 90 ms beside studies, against about 400 in 0.3. Ceph was not run again. |
 
 ## Spill area
