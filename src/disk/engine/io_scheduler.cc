@@ -185,7 +185,9 @@ Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
     scheduler_.uncommitted_arrival_time_ = TimePoint::max();
     scheduler_.commit_start_time_ = request.start_time;
   }
-  if (kind_ == IoKind::log) scheduler_.log_request_time_ = request.start_time;
+  if (kind_ == IoKind::log && !scheduler_.is_sole_log_host_) {
+    scheduler_.log_request_time_ = request.start_time;
+  }
   if (is_copy() && end_offset_ == offset) {
     scheduler_.copy_activity_end_ = request.start_time + kCopyActivityTimeout;
   }

@@ -106,6 +106,8 @@ class IoScheduler {
   void set_latency_ratio(double latency_ratio) { latency_ratio_ = latency_ratio; }
   /// Sets how many requests of clients a ring lets pass once one of them is overdue.
   void set_log_yield_count(uint32_t count) { log_yield_count_ = count; }
+  /// While it is set, the ring's turn never ends, so copies keep their minimum share beside it.
+  void set_sole_log_host(bool is_sole) { is_sole_log_host_ = is_sole; }
   StoreStatistics get_statistics() const;
   /// Adds `count`, which can be negative, to the client writes that wait for a journal commit.
   void add_commit_waiters(int32_t count);
@@ -201,6 +203,7 @@ class IoScheduler {
   TimePoint copy_activity_end_;
   /// The start of the latest request to a ring of the write log.
   TimePoint log_request_time_;
+  bool is_sole_log_host_ = false;
   IoStream* queued_log_ = nullptr;
   /// The clients that may precede it, now and after each of its requests.
   uint32_t remaining_yield_count_ = 0;

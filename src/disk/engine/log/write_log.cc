@@ -67,6 +67,11 @@ store::RingList WriteLog::select_rings(bool needs_encryption) {
   return rings;
 }
 
+bool WriteLog::is_sole_host(const store::RingHandle& host) const {
+  const std::scoped_lock lock(mutex_);
+  return hosts_.size() == 1 && hosts_[0].get() == &host;
+}
+
 void WriteLog::shorten_turn(const store::RingHandle& host) {
   const std::scoped_lock lock(mutex_);
   const Duration time = get_now().time_since_epoch() + skipped_time_;

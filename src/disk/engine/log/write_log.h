@@ -116,6 +116,8 @@ class WriteLog {
   size_t count_rings() const;
   /// Returns the rings to which a writing disk binds, in the order of preference for a frame.
   store::RingList select_rings(bool needs_encryption);
+  /// True if no other hard disk takes turns with `host`.
+  bool is_sole_host(const store::RingHandle& host) const;
   /// Ends the present turn if it is that of `host`, and has lasted `shortened_turn_time`.
   void shorten_turn(const store::RingHandle& host);
 
