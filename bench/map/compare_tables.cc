@@ -37,7 +37,9 @@ class Comparison {
       const TableSet tables = collect_tables(request);
       const auto missing_blocks = co_await find_missing_blocks(
           entry_, tables,
-          [&](uint32_t index) { return indexes_[0].get_block_info({kExtent, index}); },
+          [&](VersionAddress address) {
+            return indexes_[0].get_block_info({kExtent, address.index});
+          },
           DiskList{DiskId{2}, DiskId{3}}, false);
       EVAC_CHECK(missing_blocks.size() == 1 && missing_blocks[0].index == kDifferingIndex);
     }

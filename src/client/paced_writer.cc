@@ -1,5 +1,7 @@
 #include "client/paced_writer.h"
 
+#include "runtime/task_scope.h"
+
 namespace evac {
 
 Task<Result<void>> PacedWriter::write(uint64_t offset, Buffer data) {

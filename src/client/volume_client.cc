@@ -1,5 +1,7 @@
 #include "client/volume_client.h"
 
+#include <ranges>
+
 #include "client/exclusive_session.h"
 #include "client/shared_session.h"
 #include "client/volume_handle.h"

@@ -1,8 +1,10 @@
 #include "map/snapshots.h"
 
+#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
-#include <fmt/chrono.h>
+#include <functional>
+
 #include "map/names.h"
 
 namespace evac {

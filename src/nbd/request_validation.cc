@@ -59,7 +59,7 @@ Result<void> validate_range(const CommandRules& rules, uint64_t offset, uint32_t
 }  // namespace
 
 Result<void> validate_request(const Request& request, const Volume& volume,
-                              SessionFeatures features) {
+                              const SessionFeatures& features) {
   if (request.command >= kCommandRules.size()) {
     return make_error(ErrorCode::invalid_argument, "unknown command={}", request.command.value());
   }

@@ -8,7 +8,7 @@ namespace evac::nbd {
 /// Checks the command, flags, range and alignment of a request. The error code selects the error
 /// number that the protocol prescribes.
 Result<void> validate_request(const Request& request, const Volume& volume,
-                              SessionFeatures features);
+                              const SessionFeatures& features);
 
 ErrorNumber to_error_number(ErrorCode code);
 

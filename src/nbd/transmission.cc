@@ -57,7 +57,7 @@ class Session {
  public:
   Session(Stream& stream, Volume& volume, SessionFeatures features, SessionContext context)
       : volume_(volume),
-        features_(features),
+        features_(std::move(features)),
         has_peer_shut_down_(std::move(context.has_peer_shut_down)),
         write_order_(std::move(context.write_order)),
         peer_probe_(write_order_->get_peer_probe()),
@@ -445,7 +445,7 @@ class Session {
 
 Task<Result<void>> serve_requests(Stream& stream, Volume& volume, SessionFeatures features,
                                   SessionContext context) {
-  Session session(stream, volume, features, std::move(context));
+  Session session(stream, volume, std::move(features), std::move(context));
   co_return co_await session.run();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "etcd/client/gateway_json.h"
+#include "runtime/runtime.h"
 
 namespace evac {
 namespace {
