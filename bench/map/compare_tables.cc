@@ -41,7 +41,7 @@ class Comparison {
             return indexes_[0].get_block_info({kExtent, address.index});
           },
           DiskList{DiskId{2}, DiskId{3}}, false);
-      EVAC_CHECK(missing_blocks.size() == 1 && missing_blocks[0].index == kDifferingIndex);
+      EVAC_CHECK(missing_blocks.size() == 1 && missing_blocks[0].address.index == kDifferingIndex);
     }
     fmt::print("extent_gib={} uses_digests={} cpu_ms={:.2f} source_stall_ms={:.2f}\n",
                indexes_[1].get_data_block_count() * kBlockSize / kGiB, uses_digests,

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "etcd/client/gateway_json.h"
-#include "runtime/runtime.h"
+#include "runtime/task_scope.h"
 
 namespace evac {
 namespace {
