@@ -19,6 +19,13 @@ request rate, reproduced every case in under 20 s of CPU time. On the busy test 
 The third row was a regression of the new synchronization rule. The proof of continuity applied only where a synchronization would wait for an offline
 member, and that no longer happens.
 
+## Retried writes saturated the substitutes
+
+`ReadsDoNotAwaitTheCatchUpOfARestartBesideADeadServer` failed in 3 of 8 seeds: some writes ended only when the load did. The first guess was an unlucky placement of its 16 extents, but with
+64 extents 8 of 10 failed. A trace of the attempts showed extents with two absent members of `current` and a working write set. Each retry sent the data to that write set again, whose disks
+read the block to compare it. Such a retry now goes only to the absent members. In 10 of 10 seeds the longest write then took about 11 s instead of up to 33 s, for an outage of 10 s, and the backlog had ended 6 s after the return.
+This is probably also the untraced backlog of the NBD clients below; that was not measured again.
+
 ## What failed
 
 - **Scaling the fixed share and the turn of busy volumes** gave light volumes the same gain. But at 85% load all volumes then counted as busy, and were served in turn

@@ -280,10 +280,14 @@ DiskList OperationRetrier::choose_recipients(const BlockOperation& operation,
                                              const ExtentEntry& entry) {
   const ReplicaSet& write_set = entry.get_write_set();
   DiskList recipients;
-  for (const DiskId disk : write_set) {
-    if (context_.selector.check_down(disk) || context_.selector.is_refusing(disk)) {
-      recipients.push_back(disk);
-    }
+  const auto is_unavailable = [&](DiskId disk) {
+    return context_.selector.check_down(disk) || context_.selector.is_refusing(disk);
+  };
+  std::ranges::copy_if(write_set, std::back_inserter(recipients), is_unavailable);
+  // Substitutes that have the write would read it again for each retry, to compare the contents.
+  if (recipients.empty() && operation.failed_members.size() >= kMajority &&
+      std::ranges::all_of(operation.failed_members, is_unavailable)) {
+    recipients = operation.failed_members;
   }
   // The attempt fails at once, so the other members are spared the data.
   if (!recipients.empty()) {

@@ -146,7 +146,7 @@ TEST_F(LargeExtentOverloadTest, ReadsDoNotAwaitTheCatchUpOfARestartBesideADeadSe
     co_return {};
   });
   EXPECT_LT(get_latency_ms(false, 0.99, 12s, 20s), 3000);
-  expect_recovery(27s);
+  expect_recovery(21s);
 }
 
 class SmallOverloadTest : public OverloadTest {
