@@ -110,6 +110,9 @@ Task<Result<std::unique_ptr<Device>>> open_device(DeviceOptions options) {
     std::unique_ptr<Device> medium = EVAC_CO_TRY(co_await open_medium(file));
     co_return make_simulated_device(std::move(medium), file, options);
   }
+  // A block device beside simulated hard disks joins their class.
+  file.properties.has_no_model =
+      options.simulation_model.value_or(DiskModel::ssd) != DiskModel::ssd;
   co_return std::make_unique<FileDevice>(std::move(file),
                                          std::make_unique<SmartMonitor>(options.path));
 }
