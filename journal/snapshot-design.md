@@ -128,5 +128,7 @@ list the lost extents, and the replicas, which get that list with their new entr
 A secondary whose last snapshot is damaged gets no pull, so its planned promotion is refused until the source has another one.
 
 **Open:** `disk accept-salvage` on all three members undoes trims in snapshots too, and marks nothing. The command goes to a disk's server, which does not know which extents it decides.
+Marking all of the disk's extents as lost would be worse: the command also follows moved disks and late flash devices, which lose nothing, and the mark would make their snapshots unreadable for ever.
+A fix needs a mark that only forbids the use as a base. Until then the command prints a warning.
 
 Left out: shared volumes, whose failed writes nothing settles; copy-on-write clones; instant revert; synchronous mirroring; automatic failover.

@@ -68,3 +68,11 @@ So a clone beside that load is six times slower than before. On the idle disks i
 
 - An interrupted first pull, clone or restore copies everything again. Resuming needs a durable position, or checksums of the target's blocks.
 - A transfer uses one client thread.
+
+## Three faults from a review
+
+| Fault | Fix |
+|---|---|
+| A secondary pulled the `diverged-TIME` snapshot of a source that had been promoted again, because it was the newest. A forced promotion then had writes that the source had given up. | A promotion takes a snapshot if its own is not the newest. That is a second request: if the command is killed between the two, take a snapshot by hand. |
+| A secondary followed a source whose restored map no storage servers had confirmed, and whose snapshots and roles can be outdated. | Its listing requires a confirmed map. `snapshot list` does not, so that it works during a recovery. |
+| `backup create --full` replaced the manifest of an existing backup before its qcow2 file. A kill between the two left a chain that failed verification. | The new manifest has a pending name, and applies once the temporary qcow2 file is renamed. A kill at each of the four renames left an intact chain. |

@@ -68,7 +68,8 @@ MirrorSource::MirrorSource(std::string path, const ClientConfig& config)
 
 Task<Result<ListSnapshotsRequest::Response>> MirrorSource::fetch_volumes(
     std::string target, std::span<const VolumeRecord> copies) {
-  auto listing = co_await client_.get_controllers().call(ListSnapshotsRequest{target});
+  const ListSnapshotsRequest request{.target = target, .requires_confirmed_map = true};
+  auto listing = co_await client_.get_controllers().call(request);
   if (!listing) {
     co_return make_error(listing.error().code, "the source {}: {}", path_, listing.error().message);
   }

@@ -49,6 +49,8 @@ struct ListSnapshotsRequest {
   std::string target;
   /// Without `target`: lists only the secondaries.
   bool is_for_secondaries = false;
+  /// Returns a retry hint while the map can be a restored one, with outdated snapshots and roles.
+  bool requires_confirmed_map = false;
 };
 
 struct SnapshotReference {

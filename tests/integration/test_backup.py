@@ -226,3 +226,20 @@ def test_repeated_backup_replaces_one_whose_base_is_damaged(module_cluster, tmp_
     flip_last_byte(Path(paths[0]))
     assert back_up(cluster, "repeated/s1", directory)["base_uuid"] is None
     cluster.run("backup", "verify", paths[1])
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_interrupted_replacement_leaves_an_intact_chain(module_cluster, tmp_path, is_renamed):
+    cluster, directory, name = module_cluster, tmp_path / "backups", f"replaced-{int(is_renamed)}"
+    create_history(cluster, name)
+    paths = [back_up(cluster, f"{name}/s{index}", directory)["path"] for index in range(3)]
+    full = Path(back_up(cluster, f"{name}/s1", tmp_path / "other")["path"])
+    # The files that `backup create --full` has before and after it renames the qcow2 file
+    full.with_suffix(".json").rename(Path(paths[1]).with_suffix(".pending.json"))
+    full.rename(paths[1] if is_renamed else paths[1] + ".evac-incomplete.tmp")
+    cluster.run("backup", "verify", paths[2])
+    back_up(cluster, f"{name}/s0", directory, "--full")
+    cluster.run("backup", "verify", paths[2])
+    back_up(cluster, f"{name}/s1", directory, "--full")
+    cluster.run("backup", "verify", paths[2])
+    assert len(list(directory.iterdir())) == 2 * len(paths)

@@ -10,6 +10,7 @@ from snapshot_data import (
     change_volume, connect_snapshot, get_error, list_snapshot_names, wait_for_release,
     write_in_order,
 )
+from test_diverged_maps import roll_back_to_outdated_servers, wait_for_online_servers
 from test_map_recovery import wait_for_check
 from volume_data import assert_contents, create_filled_volume
 
@@ -180,3 +181,30 @@ def test_secondary_follows_no_other_volume_of_its_name(start_cluster):
     wait_until(lambda: "other volumes" in str(get_mirror(second, "scans")["last_error"]),
                "an error")
     assert list_snapshot_names(second, "scans") == []
+
+
+def test_secondary_never_pulls_the_writes_that_its_source_has_given_up(start_cluster):
+    first, second = start_cluster(**SMALL_CLUSTER), start_cluster(**SMALL_CLUSTER)
+    common = create_filled_volume(first, "scans", MIB)
+    first.run("snapshot", "create", "scans/common")
+    second.run("mirror", "start", "scans", "--from", first.path)
+    wait_for_pull(second, "scans", "common")
+    second.run("mirror", "promote", "scans", "--force")
+    change_volume(first, "scans", common, [1])
+    first.run("mirror", "demote", "scans")
+    assert first.run_json("mirror", "start", "scans", "--from", second.path)["diverged_snapshot"]
+    first.run("mirror", "promote", "scans", "--force")
+    second.run("mirror", "demote", "scans")
+    second.run("mirror", "start", "scans", "--from", first.path)
+    wait_for_pull(second, "scans", list_snapshot_names(first, "scans")[-1])
+    second.run("mirror", "promote", "scans", "--force")
+    assert_contents(second.connect("scans"), common)
+
+
+def test_source_with_a_restored_map_is_not_followed_before_its_confirmation(start_cluster):
+    first = start_cluster(servers=6, disks_per_server=1, racks=6, extent_size="1MiB")
+    create_filled_volume(first, "scans", MIB)
+    outdated_servers, _, _ = roll_back_to_outdated_servers(first)
+    wait_for_online_servers(first, outdated_servers)
+    second = start_cluster(**SMALL_CLUSTER)
+    assert "not confirmed" in get_error(second, "mirror", "start", "scans", "--from", first.path)

@@ -47,6 +47,7 @@ Task<Result<ListSnapshotsRequest::Response>> SnapshotService::list_snapshots(
     const ListSnapshotsRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
   EVAC_CO_TRY(controller_.check_reconciled());
+  if (request.requires_confirmed_map) EVAC_CO_TRY(controller_.cache.check_confirmed());
   const MapState& state = controller_.get_map();
   ListSnapshotsRequest::Response response{
       {}, state.get_cluster()->id, get_retention_time(state), get_required_hold(*peer)};

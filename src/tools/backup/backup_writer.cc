@@ -18,6 +18,30 @@ std::unexpected<Error> make_write_error(const std::filesystem::path& path, int e
   return make_system_error(ErrorCode::io_error, "cannot write " + path.string(), error_number);
 }
 
+Result<void> synchronize_directory(const std::filesystem::path& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory.is_valid() && ::fsync(directory.get()) == 0) return {};
+  return make_write_error(path, errno);
+}
+
+/// Precondition: the caller has locked the temporary file of `backup_path`.
+void remove_temporary_files(const std::filesystem::path& backup_path) {
+  // Without the temporary file, the pending manifest would apply to the existing backup.
+  const bool has_manifest = ::unlink(get_pending_manifest_path(backup_path).c_str()) == 0;
+  if (has_manifest ? synchronize_directory(backup_path.parent_path()).has_value() : errno == ENOENT)
+    ::unlink(make_temporary_path(backup_path).c_str());
+}
+
+/// Precondition: `backup_path` has no temporary file.
+Result<void> commit_pending_manifest(const std::filesystem::path& backup_path) {
+  const std::filesystem::path path = get_manifest_path(backup_path);
+  if (::rename(get_pending_manifest_path(backup_path).c_str(), path.c_str()) != 0) {
+    if (errno == ENOENT) return {};
+    return make_write_error(path, errno);
+  }
+  return synchronize_directory(backup_path.parent_path());
+}
+
 /// Deletes the files of interrupted backups. A running one holds a lock on its file.
 void remove_abandoned_files(const std::filesystem::path& directory) {
   const std::string suffix = make_temporary_path(".qcow2");
@@ -26,7 +50,10 @@ void remove_abandoned_files(const std::filesystem::path& directory) {
        entry.increment(error)) {
     if (!entry->path().string().ends_with(suffix)) continue;
     const FileDescriptor file(::open(entry->path().c_str(), O_RDWR | O_CLOEXEC));
-    if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) ::unlink(entry->path().c_str());
+    if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) continue;
+    std::string backup_path = entry->path().string();
+    backup_path.replace(backup_path.size() - suffix.size(), suffix.size(), ".qcow2");
+    if (std::filesystem::exists(entry->path(), error)) remove_temporary_files(backup_path);
   }
 }
 
@@ -54,12 +81,6 @@ int write_chunk(const FileDescriptor& file, off_t offset, std::span<const std::b
   return 0;
 }
 
-Result<void> synchronize_directory(const std::filesystem::path& path) {
-  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.is_valid() && ::fsync(directory.get()) == 0) return {};
-  return make_write_error(path, errno);
-}
-
 }  // namespace
 
 Task<Result<void>> write_backup(Volume& snapshot, ChangedRanges ranges,
@@ -74,8 +95,13 @@ Task<Result<void>> write_backup(Volume& snapshot, ChangedRanges ranges,
   const std::filesystem::path path = directory / make_backup_name(manifest.uuid);
   const std::string temporary_path = make_temporary_path(path);
   remove_abandoned_files(directory);
+  if (std::error_code absence; !std::filesystem::exists(temporary_path, absence))
+    EVAC_CO_TRY(commit_pending_manifest(path));
   const FileDescriptor file = EVAC_CO_TRY(create_locked_file(temporary_path));
-  const ScopeExit remove_file([&] { ::unlink(temporary_path.c_str()); });
+  bool is_renamed = false;
+  const ScopeExit remove_files([&] {
+    if (!is_renamed) remove_temporary_files(path);
+  });
 
   uint64_t copied_bytes = 0;
   const auto copy_chunk = [&](size_t index) -> Task<Result<void>> {
@@ -102,10 +128,13 @@ Task<Result<void>> write_backup(Volume& snapshot, ChangedRanges ranges,
       co_await run_concurrently(manifest.checksums.size(), kConcurrentChunkWrites, copy_chunk));
 
   if (::fdatasync(file.get()) != 0) co_return make_write_error(path, errno);
-  EVAC_CO_TRY(store_manifest(path, manifest));
+  EVAC_CO_TRY(synchronize_directory(directory));
+  EVAC_CO_TRY(store_pending_manifest(path, manifest));
   EVAC_CO_TRY(synchronize_directory(directory));
   if (::rename(temporary_path.c_str(), path.c_str()) != 0) co_return make_write_error(path, errno);
-  co_return synchronize_directory(directory);
+  is_renamed = true;
+  EVAC_CO_TRY(synchronize_directory(directory));
+  co_return commit_pending_manifest(path);
 }
 
 }  // namespace evac

@@ -13,10 +13,6 @@ constexpr int kManifestFormat = 1;
 /// Suffices for a file of 200 TiB.
 constexpr size_t kMaximumManifestSize = kGiB;
 
-std::filesystem::path get_manifest_path(std::filesystem::path backup_path) {
-  return backup_path.replace_extension(".json");
-}
-
 Result<Uuid> parse_manifest_uuid(const std::string& text) {
   if (const std::optional<Uuid> uuid = nbd::parse_uuid(text)) return *uuid;
   return make_error(ErrorCode::corrupt, "'{}' is not a UUID", text);
@@ -61,8 +57,20 @@ Result<BackupManifest> parse_manifest(const std::string& text) {
 
 std::string make_backup_name(Uuid uuid) { return fmt::format("{}.qcow2", uuid); }
 
+std::filesystem::path get_manifest_path(std::filesystem::path backup_path) {
+  return backup_path.replace_extension(".json");
+}
+
+std::filesystem::path get_pending_manifest_path(std::filesystem::path backup_path) {
+  return backup_path.replace_extension(".pending.json");
+}
+
 Result<BackupManifest> load_manifest(const std::filesystem::path& backup_path) {
-  const std::filesystem::path path = get_manifest_path(backup_path);
+  std::filesystem::path path = get_pending_manifest_path(backup_path);
+  if (std::error_code absence; !std::filesystem::exists(path, absence) ||
+                               std::filesystem::exists(make_temporary_path(backup_path), absence)) {
+    path = get_manifest_path(backup_path);
+  }
   Result<BackupManifest> manifest =
       parse_manifest(EVAC_TRY(read_text_file(path, kMaximumManifestSize)));
   if (manifest) return manifest;
@@ -70,8 +78,8 @@ Result<BackupManifest> load_manifest(const std::filesystem::path& backup_path) {
                     manifest.error().message);
 }
 
-Result<void> store_manifest(const std::filesystem::path& backup_path,
-                            const BackupManifest& manifest) {
+Result<void> store_pending_manifest(const std::filesystem::path& backup_path,
+                                    const BackupManifest& manifest) {
   nlohmann::ordered_json document = {{"format", kManifestFormat},
                                      {"volume", manifest.volume},
                                      {"snapshot", manifest.snapshot},
@@ -85,7 +93,7 @@ Result<void> store_manifest(const std::filesystem::path& backup_path,
   for (const uint64_t checksum : manifest.checksums) {
     document["xxh3"].push_back(fmt::format("{:016x}", checksum));
   }
-  return write_text_file(get_manifest_path(backup_path), document.dump(0) + '\n');
+  return write_text_file(get_pending_manifest_path(backup_path), document.dump(0) + '\n');
 }
 
 Result<std::vector<std::filesystem::path>> list_backup_paths(

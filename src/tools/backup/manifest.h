@@ -27,10 +27,14 @@ struct BackupManifest {
 };
 
 std::string make_backup_name(Uuid uuid);
-/// In these two, `backup_path` is that of the qcow2 file.
+/// In these four, `backup_path` is that of the qcow2 file.
+std::filesystem::path get_manifest_path(std::filesystem::path backup_path);
+/// The pending manifest describes the temporary qcow2 file, or the backup once that is renamed.
+/// So that one rename replaces both files of an existing backup.
+std::filesystem::path get_pending_manifest_path(std::filesystem::path backup_path);
 Result<BackupManifest> load_manifest(const std::filesystem::path& backup_path);
-Result<void> store_manifest(const std::filesystem::path& backup_path,
-                            const BackupManifest& manifest);
+Result<void> store_pending_manifest(const std::filesystem::path& backup_path,
+                                    const BackupManifest& manifest);
 
 /// Returns the paths of the complete backup files in `directory`.
 Result<std::vector<std::filesystem::path>> list_backup_paths(

@@ -283,6 +283,12 @@ Task<Result<void>> release_source_holds(std::string path, std::string target, Uu
   co_return {};
 }
 
+/// True if a later snapshot, such as `diverged-TIME`, has contents that `volume` has given up.
+bool has_superseded_snapshot(const VolumeRecord& volume) {
+  const SnapshotSet snapshots = list_ready_snapshots(volume);
+  return !snapshots.empty() && snapshots.back().uuid != volume.mirror.last_snapshot;
+}
+
 Result<void> promote_mirror(Invocation& invocation, ClusterSession& session,
                             const MirrorOptions& options) {
   SnapshotListing local = EVAC_TRY(session.call_controller(ListSnapshotsRequest{options.name}));
@@ -309,6 +315,14 @@ Result<void> promote_mirror(Invocation& invocation, ClusterSession& session,
     request.last_snapshots.push_back({volume.id, volume.mirror.last_snapshot});
   }
   EVAC_TRY(session.call_controller(request));
+  // A secondary pulls the newest snapshot of a primary.
+  if (std::ranges::any_of(local.volumes, has_superseded_snapshot)) {
+    const auto name = take_named_snapshot(session, options.name, "promoted", local.volumes);
+    if (!name) {
+      print_diagnostic("evac: warning: take a snapshot before a secondary follows '{}': {}\n",
+                       options.name, name.error().message);
+    }
+  }
   if (!options.is_forced) {
     const Result<void> release =
         session.get_loop().run(release_source_holds(mirror.source, options.name, local.cluster_id));
