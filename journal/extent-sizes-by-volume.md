@@ -19,6 +19,9 @@ targets of 4 GiB and 30 s. A storm of 2,000 disks had 22 million candidates, and
 The drains are one run each of `simulate_fleet --server-count 60 --data-petabytes 5 --disk-terabytes 20 --flagged-count 20 --copy-megabytes 18 --link-megabytes 611
 --speedup 100`. The losses are of `estimate_loss`, with and without prediction, for 2,000 of 24,000 disks that fail in 30 days.
 
+The whole fleet at 16 GiB, with `--speedup 200`, took 238 minutes, and an extent had two flagged copies for 38, which misses the target. The speedup multiplies the
+controller's delays, and nothing was copied at first; how much of the 14 further minutes that explains is untraced. If they are real, 8 GiB is the better maximum.
+
 I expected fewer replica sets to make a loss rarer in any case. They do only if urgent moves queue. If each starts at once, the window of a loss is the copy
 time, and the risk grows with its square, faster than the number of sets falls. With prediction, 16 GiB is the only size that stays below 1% under both assumptions.
 32 GiB would need 32 minutes for one copy, and so miss the target for two flagged copies.

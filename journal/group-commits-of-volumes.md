@@ -58,3 +58,11 @@ With 4,800 shards, three more causes showed.
 | The audit logs of all three controllers showed the same creation of 1 PiB. | A client asks the next controller after 100 ms, and at once after a refusal for overload. All three then placed the same extents, and two lost each transaction. | A duplicate waits while the creation advances. A client waits 2 s for a controller that has shown that it is busy. |
 
 Runs on a machine under a load of 140 to 220 could not show the gain of the last change: 2,000 attachments took 157 instead of 235 commits, but the times followed the load.
+
+On an idle machine, with 4,800 shards and three alternating runs, it gained nothing measurable either: 10,000 attachments took 17.6 to 21.8 s before and 17.8 to 18.9 s after, and
+5,600 to 6,000 opens timed out in both. Creations went from 237 a second, in one run, to 247 to 286. So my guess that duplicates limit the attachments was wrong.
+
+The main thread is saturated, and 64% of it goes to the heartbeats of an idle fleet: 27 us each. The next steps are to answer an unchanged heartbeat on its connection's
+thread, and to let only one of a shard's three controllers send a large update. The leader's queues are still rebuilt instead of kept incrementally; with 1.4 million
+candidates instead of 22 million, that was not profiled. The gains of the grouped registrations, of the index that is built after the load, and of records only for members were not
+measured separately.
