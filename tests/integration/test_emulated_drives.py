@@ -32,7 +32,8 @@ def start_guest_server(cluster, guest, monitor_path, port):
 
 
 def test_zoned_drive_is_refused_and_replugged_drive_returns(start_cluster, tmp_path):
-    cluster = start_cluster(servers=3, disks_per_server=1, racks=3)
+    # A drain keeps a volume in its class, which must be that of the NVMe drive.
+    cluster = start_cluster(servers=3, disks_per_server=1, racks=3, disk_model="ssd")
     contents = create_filled_volume(cluster, "volume", 2 * MIB)
     port = cluster.base_port + 400
     # With a cluster directory, `disk add` knows only the local processes.
