@@ -16,3 +16,9 @@ comparison below was made afterward, on paper.
 | Allow 3 s after an attempt has timed out | Chosen. The server then counts as down, so calls fail at once and none waits for the attempt. |
 
 An attempt that is refused or succeeds restores the 500 ms.
+
+## fsck
+
+fsck makes each call once, so the failure of a first attempt made it report intact copies as unreadable. A test of the authority's rotation showed that on an
+overloaded machine. With TLS, the command now connects to all shards first, and waits up to 4 s for those whose attempt has timed out. With a server
+paused for 0.75 s at the start, it failed in three of three runs before, and in none of three after. There is no regression test, because it would depend on that time.
