@@ -121,6 +121,9 @@ def test_processes_of_the_previous_release_are_refused(start_cluster):
     old_names = ("controller-0", "storage-0", "gateway-0")
     cluster.kill_processes("controller-1", "controller-2", "storage-1", "storage-2", "storage-3")
     start_processes_except(cluster, *old_names)
+    wait_until(lambda: "kind=offline" in cluster.read_logs()["controller-0/process.log"],
+               "the former release's leader")
+    wait_until(lambda: "gateways are down" in str(get_health_checks(cluster)), "a later status")
     wait_for_disk_checks(cluster, "3 passed, 0 running, 0 failed, 1 absent")
     cluster.stopped_names.add("controller-0")
     finish_upgrade(cluster)

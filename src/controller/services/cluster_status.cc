@@ -127,6 +127,10 @@ Task<Result<bool>> prepare_fleet_read(ControllerState& controller, bool allows_o
   } else {
     EVAC_CO_TRY(co_await controller.prepare_read());
   }
+  // No shard sends heartbeats before the upgrade, although a leader of the earlier release can run.
+  if (controller.get_map().is_upgrade_pending() && controller.fleet.is_warmed_up()) {
+    co_return is_current;
+  }
   if (controller.fleet.has_all_heartbeats() && !controller.fleet.has_unconfirmed_outage() &&
       !is_view_disjoint(controller))
     co_return is_current;
