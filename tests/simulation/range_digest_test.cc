@@ -64,6 +64,7 @@ TEST_F(RangeDigestTest, ListsOnlyRequestedRangesAndRefusesInvalidOnes) {
     EVAC_CO_TRY(co_await write_ranges(client));
     std::vector<uint32_t> indices;
     const auto table = EVAC_CO_TRY(co_await fetch_table(client, entry.current[0], {3, 15}));
+    indices.reserve(table.blocks.size());
     for (const BlockInfo& block : table.blocks) indices.push_back(block.index);
     EXPECT_EQ(indices, (std::vector{3 * kDigestRangeBlocks, 15 * kDigestRangeBlocks}));
     for (const auto& numbers : std::vector<std::vector<uint32_t>>{{3, 3}, {4, 3}, {1U << 22U}}) {

@@ -30,7 +30,7 @@ class SnapshotFixture : public MapRecoveryTest {
 
   /// Starts a host that writes the numbers from 1 on, each after the previous one is acknowledged,
   /// to the blocks of the volumes in turn. Each volume has a client of its own.
-  Machine& start_writer(std::vector<std::string> names) {
+  Machine& start_writer(const std::vector<std::string>& names) {
     return writers_.emplace_back(
         simulator, fabric, "writer", [this, names](Network& network) -> Task<void> {
           std::deque<VolumeClient> clients;

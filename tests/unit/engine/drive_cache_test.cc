@@ -47,6 +47,7 @@ TEST_F(DriveCacheTest, LargeCopyEvictsItself) {
   EXPECT_FALSE(is_cached(0, mark));
   EXPECT_TRUE(is_cached(kExtentBlocks - 1, mark));
   std::vector<VersionAddress> addresses;
+  addresses.reserve(kExtentBlocks / 2);
   for (uint32_t index = 0; index < kExtentBlocks / 2; ++index) addresses.push_back({index});
   EXPECT_EQ(runtime.run(store->read_back_blocks(make_extent(0), addresses, IoPriority::evacuation)),
             std::vector(addresses.size(), true));

@@ -24,7 +24,7 @@ TEST(SlotAllocatorTest, KeepsAnExtentOfSeveralZonesCompactWhileItGrowsAndIsRewri
     allocator.take_slot(slot);
     return slot;
   };
-  while (slots.size() < 16 * kZoneBlocks) {
+  while (slots.size() < size_t{16} * kZoneBlocks) {
     slots.push_back(take_slot({}));
     for (int count = 0; count < 10; ++count) {
       uint32_t& slot = slots[random.draw_below(slots.size())];

@@ -109,13 +109,13 @@ TEST(TrimRangeIndexTest, KeepsTheDigestOfEachRangeEqualToThatOfItsTable) {
   Random random(1);
   store::BlockIndex index;
   for (uint64_t step = 1; step <= 200; ++step) {
-    const auto first = static_cast<uint32_t>(random.draw_below(2 * kDigestRangeBlocks));
+    const auto first = static_cast<uint32_t>(random.draw_below(uint64_t{2} * kDigestRangeBlocks));
     if (step % 50 == 0) {
       index.raise_floor(extent, {0, step - 20});
     } else if (random.draw_bool(0.7)) {
       index.set_entry({extent, first}, {{0, step}, 1});
     } else {
-      const uint32_t end = first + 1 + random.draw_below(2 * kDigestRangeBlocks);
+      const uint32_t end = first + 1 + random.draw_below(uint64_t{2} * kDigestRangeBlocks);
       index.set_trim_range(extent, {first, end, {0, step}});
     }
     std::vector<RangeDigest> ranges = index.list_range_digests(extent);
