@@ -18,10 +18,9 @@ constexpr SessionFeatures kAllFeatures{.has_structured_replies = true,
 
 class TransmissionTest : public testing::Test {
  protected:
-  void start_session(SessionFeatures features = {}, bool is_shared = false) {
+  void start_session(const SessionFeatures& features = {}, bool is_shared = false) {
     volume = std::make_unique<MemoryVolume>(kVolumeSize, is_shared);
-    tasks_.spawn(
-        internal::store_result(serve_requests(stream, *volume, std::move(features)), result));
+    tasks_.spawn(internal::store_result(serve_requests(stream, *volume, features), result));
   }
 
   void run_until_idle() {
