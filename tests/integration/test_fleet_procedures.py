@@ -94,6 +94,8 @@ def test_controller_moves_to_another_machine_under_load(fleet):
     with record_load(fleet, 2 * MIB) as load:
         for machine in SERVERS:
             fleet.update_machine(machine)
+        # The last server is still starting, so its disks can be offline.
+        fleet.wait_until_healthy()
         for machine in SERVERS[:3]:
             fleet.stop_roles(machine, "controller")
         wait_until(lambda: fleet.get_status()["leader"] == "spare-5-controller", "the new leader")
