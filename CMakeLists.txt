@@ -31,7 +31,7 @@ evac_add_component(controller DIRECTORIES controller controller/fleet controller
                    controller/moves controller/recovery controller/services controller/snapshots
                    LINKS evac_health evac_keys)
 evac_add_component(web DIRECTORIES controller/web LINKS evac_health)
-evac_add_component(roles DIRECTORIES config/roles config/fleet
+evac_add_component(roles DIRECTORIES roles fleet
                    LINKS evac_controller evac_etcd evac_nbd evac_server evac_web)
 evac_add_component(backup DIRECTORIES tools/backup LINKS evac_nbd)
 evac_add_component(fsck DIRECTORIES tools/fsck LINKS evac_client)

@@ -1,7 +1,7 @@
 # Bounds on the three leaks of revoked certificates
 
 **Problem.** In release 0.3, three kinds of process accepted a revoked certificate without any bound:
-an [emptied controller](access-16-emptied-controller.md), an [emptied or restored etcd](runbook-5-restored-etcd-accepts-revoked-controller.md), and a
+an [emptied controller](bugs/access-16-emptied-controller.md), an [emptied or restored etcd](bugs/runbook-5-restored-etcd-accepts-revoked-controller.md), and a
 storage server or gateway that reached no controller. The last was the worst, because such a gateway kept serving whole volumes.
 Running I/O must not come to depend on the controllers.
 
@@ -48,7 +48,7 @@ compromised witness can thus lock certificates out while no controller answers, 
 The cluster must return from a power loss without an operator, so a key for the map would be a file on the controllers' system disks. Where etcd runs beside a controller, whoever
 has that disk has the key, and no design avoids that: only a key outside the disk helps, such as system-disk encryption with a TPM. The map holds no block and no key.
 
-**Wrong guess:** that this made the whole row a limit. Encryption would protect a machine that runs etcd without a controller, which docs/sizing.md recommends, and images of the
+**Wrong guess:** that this made the whole row a limit. Encryption would protect a machine that runs etcd without a controller, which docs/operations/sizing.md recommends, and images of the
 data directory. The second option was built:
 
 | Option | Obstacle |

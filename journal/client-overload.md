@@ -11,7 +11,7 @@ cure: 256 writes are 48 MiB, several seconds of a slow link.
 The signal is the silence of connections, not the latency of requests. Keepalives remove the disks'
 share from it, so a client with deep queues on slow disks keeps its throughput. The number of silent
 connections cannot tell congestion from a partitioned rack; the number that answered *late* can.
-`docs/architecture.md` has the thresholds. A ping on each connection would keep the queue shorter
+`docs/design/architecture.md` has the thresholds. A ping on each connection would keep the queue shorter
 than 300 ms, but was not tried.
 
 ## Simulation

@@ -90,4 +90,4 @@ And a large disk's recovery probably outlasted the local grace period of 15 s, w
 now raises for the restart.
 
 On a host that withheld 555 s of CPU time during three `sustained` and three `saturation` runs, `fa27aaf` drained
-13.9 / 12.6 / 15.0 MB/s per disk at read ratios of 1.20 / 1.24 / 1.20. The runs in docs/evacuation.md lost 78 s.
+13.9 / 12.6 / 15.0 MB/s per disk at read ratios of 1.20 / 1.24 / 1.20. The runs in docs/operations/evacuation.md lost 78 s.

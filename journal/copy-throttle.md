@@ -156,7 +156,7 @@ showed the same.
 ## Sustained runs with incomplete baselines
 
 Without the restart, scrubbing raised the baseline; without the warm-up, the write baseline exceeded
-45 ms. Both flatter the ratio. docs/evacuation.md has the runs with both steps.
+45 ms. Both flatter the ratio. docs/operations/evacuation.md has the runs with both steps.
 
 | Scenario | Healthy disks | MB/s per disk | Drain | Baseline p99 | p99 ratio | p99.9 (baseline) | Wait |
 |---|---|---|---|---|---|---|---|

@@ -19,4 +19,4 @@ In the third pair, the machine waited over 400 s for its host's processors; in t
 | Mix through NBD, thousand operations a second | 90.2, 81.4, 28.5 | 81.0, 80.9, 30.1 |
 | Its CPU per operation (us) | 240, 260, 396 | 272, 273, 422 |
 
-The storm's loss agrees with the simulated cost of the [commit before each acknowledgement](journal-11-damaged-write-reverts.md).
+The storm's loss agrees with the simulated cost of the [commit before each acknowledgement](bugs/journal-11-damaged-write-reverts.md).

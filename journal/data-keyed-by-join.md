@@ -28,7 +28,7 @@ version W on disk X, an older version on the other two members, and W's writer f
 
 All three disks and the map are equal in both runs. The first must drop W and the second must keep it. Waiting for members adds nothing, because all have answered.
 If a read or copy of 0.1 has since spread W to a second disk, the state even equals that of an acknowledged write and one rollback.
-So the protocol keeps W, which loses no acknowledged write, and `docs/upgrading.md` states the limit. A rejoin under any later release is recorded.
+So the protocol keeps W, which loses no acknowledged write, and `docs/operations/upgrading.md` states the limit. A rejoin under any later release is recorded.
 
 **Limits.**
 

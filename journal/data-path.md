@@ -4,7 +4,7 @@ The goal was a sixth of Ceph's CPU time and four times its throughput. The first
 gained next to nothing over the [first complete commit](first-complete-commit.md). The
 [second](#second-series) removed a copy and, within one host, TCP. The [third](#third-series) removed
 packets and wake-ups.
-[docs/performance.md](../docs/performance.md) has the figures and the machine.
+[docs/reference/performance.md](../docs/reference/performance.md) has the figures and the machine.
 
 ## Roofline
 
@@ -249,13 +249,13 @@ Two runs on another host, before a fix to the draining of fio's queue:
 | NBD, shared memory behind the gateway | 106 / 109 | 208 / 212 |
 | NBD, TCP | 91 / 86 | 237 / 247 |
 
-In the three runs of docs/performance.md, the first complete commit had 100 / 92 / 90 thousand
+In the three runs of docs/reference/performance.md, the first complete commit had 100 / 92 / 90 thousand
 operations a second at 172 / 184 / 188 us. Shared memory gains 34 to 44% over it. TCP gains 7, -1 and
 -2%, and uses 3 to 10% less CPU time.
 
 ## Total of all series
 
-Thousand operations a second at CPU us, each column measured alternately. docs/performance.md has the
+Thousand operations a second at CPU us, each column measured alternately. docs/reference/performance.md has the
 other rows of the second column. The third is from another host, with the prototype of the third series.
 
 | | Zen 5, `fa27aaf` | Zen 5, `23eb3fb` | Another EPYC |

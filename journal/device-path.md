@@ -4,7 +4,7 @@
 
 On the virtio disk, writes reached 600 to 1,200 a second, a request at queue depth 1 took 3 to 6
 times the device's time, and there was no drain comparison with Ceph.
-[docs/performance.md](../docs/performance.md) has the current figures.
+[docs/reference/performance.md](../docs/reference/performance.md) has the current figures.
 
 All figures are measured. "Quiet" is a 32-vCPU guest that runs nothing else; "loaded" is eight of
 its vCPUs while compilers use the others and the disk. Each series alternated its

@@ -22,7 +22,7 @@ have two spellings. The rule is therefore three holders of one role.
 
 ## Cipher
 
-Measured on a loaded machine, three runs each, with the commands of `docs/encryption.md`:
+Measured on a loaded machine, three runs each, with the commands of `docs/operations/encryption.md`:
 
 | Mode | 17 pages in a loop | Added CPU per operation, TCP | With TLS |
 |---|---|---|---|

@@ -15,7 +15,7 @@ unfinished extent was listed as safe to pull.
 | 2 | 3 | 2 | 2 |
 | 3 | 1 | 1 | 0 |
 
-**Traced** in [storm-1](storm-1-last-source.md) and [storm-2](storm-2-targets-replaced-without-end.md). Each of these extents had two dead or stalled members, and a third that was slow or failed its writes.
+**Traced** in [storm-1](bugs/storm-1-last-source.md) and [storm-2](bugs/storm-2-targets-replaced-without-end.md). Each of these extents had two dead or stalled members, and a third that was slow or failed its writes.
 Two such sources refused the copy with `request_count=1025, above the limit of 1024`.
 
 **Fixed.** An earlier run showed two further bugs. Each test fails without its fix.
@@ -40,4 +40,4 @@ those of storm-1, and seeds 3, 4 and 5 in 1,098, 1,572 and 1,277 s with both. Al
 Seed 3 passed at 431ff54, in 1,026 s with 614,374 requests.
 
 No request failed, but some waited long. In seed 6, eight extents with a readable source had a request of 51 to 699 s, counted from its scheduled time. The other 27 stayed below 2.4 s.
-In seed 1, the blocked extent moved off a healthy disk after its repair, probably because of its [backlog of requests](tenants-5-deep-queue-starves-requests.md).
+In seed 1, the blocked extent moved off a healthy disk after its repair, probably because of its [backlog of requests](bugs/tenants-5-deep-queue-starves-requests.md).

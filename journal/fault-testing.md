@@ -3,7 +3,7 @@
 ## Problem
 
 One machine cannot show power loss or partitions. The test was written from the documents alone.
-The method and the stall figures of the final check are in `docs/promises.md`. All figures here are
+The method and the stall figures of the final check are in `docs/reference/promises.md`. All figures here are
 measured. The first run used commit `68e9b31` without TLS, in three phases: process faults, faults
 of one machine, faults of all servers. Its 867,142 operations were linearizable, also with clock
 jumps of one hour, packet loss and a replaced machine.
@@ -270,7 +270,7 @@ its timeout; and late answers of other servers looked like congestion, which ext
 ### Findings that break no bound
 
 - A joining etcd 3.4 queries its peers in turn before it starts Raft, and waits 10 s for a silent
-  one's member list. A rehearsal on `eeed331` found the resulting delay, and `docs/etcd.md` now
+  one's member list. A rehearsal on `eeed331` found the resulting delay, and `docs/operations/etcd.md` now
   states it.
 - A disk that fails every read counted 70,972 read errors in 5 s, and one that corrupts every write
   7,026 checksum errors. That is far above the clients' rate, so some retry is apparently not paced.
@@ -285,7 +285,7 @@ the quorum's return after 0.1 s.
 
 ## The installation guide
 
-Five more machines with 2 cores ran the commands of `docs/installation.md` as written, with the
+Five more machines with 2 cores ran the commands of `docs/operations/installation.md` as written, with the
 package of `aa6c1d8`, TLS and file-backed disks. Every step worked. systemd was not running, so the
 unit's command ran as the user `evacstore` without its sandbox, and the unit file remains untested.
 
@@ -312,7 +312,7 @@ stopped at a difference of 19.5% of capacity, not 5%, when the controllers resta
 
 ### The saturated client before the hedging fix
 
-With TLS and a busy loop on its core, so not directly comparable with docs/promises.md. The cause is in
+With TLS and a busy loop on its core, so not directly comparable with docs/reference/promises.md. The cause is in
 [client-library.md](client-library.md#hedging-with-a-deep-queue).
 
 | Fault | Count | Longest write of each (ms) | Longest read of each (ms) |
@@ -323,7 +323,7 @@ With TLS and a busy loop on its core, so not directly comparable with docs/promi
 
 ## Check of version 0.2.0
 
-Written from the documents, by an author of none of the code. `docs/promises.md` of commit `3a7f9cf` has the machines and
+Written from the documents, by an author of none of the code. `docs/reference/promises.md` of commit `3a7f9cf` has the machines and
 the longest stalls; its figures for 0.1.2 are in commit `896939c`. Each run had a new cluster, and
 ended with a read of every block and `evac fsck`.
 
@@ -380,7 +380,7 @@ rejoin, and a client that saturates its thread, which missed the bounds then.
 
 ## Check with stripes, ranges and read-ahead
 
-By an author of none of the code. `docs/promises.md` has the machines, and the stalls of the last two runs.
+By an author of none of the code. `docs/reference/promises.md` has the machines, and the stalls of the last two runs.
 Each run had a new cluster and a fixed schedule, and ended with a read of every block and `evac fsck`.
 
 | Commit | Disk files | Recorded requests | Multi-block | `evac bench` | Cutovers | Safety violations |

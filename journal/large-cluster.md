@@ -1,6 +1,6 @@
 # 20, 100 and 600 servers on separate machines
 
-All figures are measured, without TLS. docs/sizing.md has the table of the second series, which
+All figures are measured, without TLS. docs/operations/sizing.md has the table of the second series, which
 sustained 330,000 operations a second on 600 servers. The first series, at the end of this file,
 collapsed under that load.
 

@@ -31,7 +31,7 @@ would add a shared library for only its serializer.
 
 ## Figures
 
-Measured at 12,000 stand-in disks; docs/monitoring.md has the setup. A push takes 188 commits of 64
+Measured at 12,000 stand-in disks; docs/operations/monitoring.md has the setup. A push takes 188 commits of 64
 disks, four at a time: 0.49, 1.14 and 0.48 s. No election or offline event occurred meanwhile.
 Rebuilding the page's 12,000 cells takes 151 to 174 ms and updating them in place 16 to 25 ms, so the
 grid is rebuilt only when the set of disks changes.

@@ -50,6 +50,6 @@ cancellation across threads. It is the next step for one volume above 1.2 GB/s.
 ## On a quiet machine
 
 With fio on both sides and eight volumes, NBD reaches the target
-([docs/performance.md](../docs/performance.md)); the gateway itself did not change. With `evac bench`
+([docs/reference/performance.md](../docs/reference/performance.md)); the gateway itself did not change. With `evac bench`
 it reached 76% over shared memory and 79% over TCP (two runs each). A Unix socket for NBD was not
 built, because a block costs as much there as over TCP ([shared-memory.md](shared-memory.md)).

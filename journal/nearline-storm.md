@@ -126,7 +126,7 @@ a load average of 40 to 120. evacstore had 64 MiB extents and no encryption. Def
 | Ceph 16.2 | 10.8; 7.6 | 61 / 116; 65 / 129 | 261 / 496; 255 / 498 |
 
 On an 8-core machine of its own, an earlier build gave 13.1 MB/s at 1.27 / 1.27 and Ceph 10.8.
-`docs/evacuation.md` has the final runs.
+`docs/operations/evacuation.md` has the final runs.
 
 ## Not done
 

@@ -7,7 +7,7 @@ repair and rebalancing each had their own rules for racks and space, and got stu
 those disagreed. No benchmark let a storm's disks die.
 
 All figures are **simulated** with `simulate_fleet`: 12,000 disks, ten batches, and the storm of
-docs/sizing.md. "0.1.2" is that program linked to the controller of commit 2503a2b, whose moves are
+docs/operations/sizing.md. "0.1.2" is that program linked to the controller of commit 2503a2b, whose moves are
 those of 896939c. The new controller ran as of 2cc0c15, or a few commits before it.
 
 | Event | 0.1.2: extents lost; down to one copy | Now |

@@ -10,7 +10,7 @@ applied and compiled. With 1,000 seeds, 71 were caught. No bug of the product wa
 | `rollback_check_ignores_timeline`, `disk_serves_volume_of_another_history` | Their tests pass without the rule, presumably through rules that were added since. | `ForeignHistoryTest` |
 | `device_fault_marks_block_corrupt` | The same | An existing unit test of the store |
 | `unwritten_block_ignores_next`, `synchronization_without_quorum` | No seed up to 1,000; the former limit of 20,000 was not tried. | Existing cases of `QuorumTest` |
-| `read_ignores_next` | The same. The script reported a catch, but for a timeout at 0.3 s, which [the unchanged product has too](journal-7-write-timeout-in-burst.md). | The same. The script ignores that timeout. |
+| `read_ignores_next` | The same. The script reported a catch, but for a timeout at 0.3 s, which [the unchanged product has too](bugs/journal-7-write-timeout-in-burst.md). | The same. The script ignores that timeout. |
 
 ## Rules of format 3
 

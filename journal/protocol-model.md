@@ -6,7 +6,7 @@ The rules for restart, rollback and writer changes had been reviewed on paper on
 `spec/` has a switch for each rule, so that each is shown to be necessary and all to be sufficient
 within the bounds of the searches.
 
-## Gaps in the first version of docs/protocol.md
+## Gaps in the first version of docs/design/protocol.md
 
 Each has a counterexample in `spec/checks.txt`, and the model with the rule passes.
 

@@ -2,7 +2,7 @@
 
 **Problem.** Release 0.3 returned a version once two members held it, and decided a ballot with two acceptors. The third member knew nothing of either.
 
-- [A value that was read disappeared](journal-16-read-value-disappears.md) when both holders were lost, and a discarded write appeared.
+- [A value that was read disappeared](bugs/journal-16-read-value-disappears.md) when both holders were lost, and a discarded write appeared.
 - Every synchronization had to assume that an absent member held the last copy of such a value. So two restarted members waited for the third,
   a second loss beside an offline server was not repaired, and copies needed ballots and survivor marks of their own.
 
@@ -102,4 +102,4 @@ What remains is a rollback of one beside a rollback or failure of the other, bef
 and without the read, from which the extent must return by itself. Only a third durable record of the read tells them apart. A short set exists only while no third disk can
 store one, and with three servers the map's majority is on the same two machines, whose images roll it back too. Waiting for the third disk instead would leave the acknowledged writes of a shared or
 unsettled volume unreadable during the crash of one server, which breaks the first promise.
-It is therefore a stated limit in `docs/promises.md`.
+It is therefore a stated limit in `docs/reference/promises.md`.

@@ -1,7 +1,7 @@
 # Shared volumes order their writes by reserved versions
 
-This ends [audit-3](audit-3-fast-clock-revives-failed-write.md), [clocks-1 to clocks-4](clocks-1-4-clock-steps.md), the rest of
-[audit-1](audit-1-shared-zeroing-skips-failed-write.md) and [blocks-4](blocks-4-queued-shared-trims.md).
+This ends [audit-3](bugs/audit-3-fast-clock-revives-failed-write.md), [clocks-1 to clocks-4](bugs/clocks-1-4-clock-steps.md), the rest of
+[audit-1](bugs/audit-1-shared-zeroing-skips-failed-write.md) and [blocks-4](bugs/blocks-4-queued-shared-trims.md).
 
 ## Problem
 
@@ -51,7 +51,7 @@ its version is sent before later ones reserve theirs.
 The controller compared a fence's version with its wall clock. The disk that asks for the fence now measures, on its monotonic clock, how long it has known the
 trim. Without pressure from trim records, a shared extent gets no floor at all, because only a floor makes a delayed write fail.
 
-**Overtaken writes ([history-6](history-6-fence-fails-shared-write.md)).** Under that pressure, a write to a hole whose requests went unanswered until a floor
+**Overtaken writes ([history-6](bugs/history-6-fence-fails-shared-write.md)).** Under that pressure, a write to a hole whose requests went unanswered until a floor
 overtook it got `EIO`. The floor has erased whether the write was read and then trimmed, or never arrived. The first case forbids a repetition and the second
 an acknowledgement, so the client needs a witness.
 

@@ -1,6 +1,6 @@
 # A restored etcd waits for a member of every possible write set
 
-**Problem.** In release 0.3, [a majority of the servers confirmed a map](journal-12-outdated-servers-serve-old-blocks.md). Four servers of seven stop, etcd is
+**Problem.** In release 0.3, [a majority of the servers confirmed a map](bugs/journal-12-outdated-servers-serve-old-blocks.md). Four servers of seven stop, etcd is
 imaged, and the other three overwrite a volume. After a restore of the image, the four served the old blocks.
 
 ## Options
@@ -28,7 +28,7 @@ So a confirmed follower replaces an unconfirmed leader. A key for each controlle
 
 ## Removed
 
-[Drained servers were exempt](final-2-3-servers-that-a-confirmation-awaits.md), although the cluster can have continued on them alone. They are now awaited like
+[Drained servers were exempt](bugs/final-2-3-servers-that-a-confirmation-awaits.md), although the cluster can have continued on them alone. They are now awaited like
 any other, until their disks are removed. The leader's wait for a confirmation before it records a drain existed only for that exemption.
 
 ## What no design avoids

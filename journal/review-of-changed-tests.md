@@ -17,7 +17,7 @@ b565e31, and the later changes to the assertions of tests that were added in bet
 
 | Test | Change |
 |---|---|
-| scheduling_test.cc | [Most limits](journal-28-repeated-fsck-and-loosened-limits.md), since writes wait for a commit. The first also stands for the counts of one request in `JournalTest` and `VolatileCopyTest`. |
+| scheduling_test.cc | [Most limits](bugs/journal-28-repeated-fsck-and-loosened-limits.md), since writes wait for a commit. The first also stands for the counts of one request in `JournalTest` and `VolatileCopyTest`. |
 | `OvertakingTest` | The median of five runs, with 2 s instead of 1 s and 16 extents instead of 20 on the faster link. One expected failure covers the time and the count of every run. |
 | `ExtentEvidenceTest` | The original check holds in format 3. In format 2, refusals beside an outdated copy are the expected failure, which this review restored. |
 | `--expect-timeout` | Excuses one kind of failure in the listed seeds, of which CI needed none at this review. Their histories are still checked, but not their final state. |

@@ -8,7 +8,7 @@ commit 5dd44c1, and ran the runbook's commands on a local cluster; the last tabl
 |---|---|
 | Ended by a fix, and absent from the documents | L7 damaged write reverts; L13 read inversion in a takeover (in format 3); L15 partial write undoes a read; L66 confirmed change undone; L76 clone replaces a disk; L87 false entry; L88 etcd and the library ignore revocations; C13 safety depends on timeouts; C14 refused write takes effect; C19 wrong row |
 | Ended by a fix, and now deleted | L9 last copy given up after the grace period (runbook, configuration) |
-| A wrong answer or leak, in the known issues | L4 read value disappears; L12 and L14 late write changes a read block; L67 and C8 [outdated servers](journal-12-outdated-servers-serve-old-blocks.md) (added); L68 missed fence or rename after a rebuild (added, not reproduced) |
+| A wrong answer or leak, in the known issues | L4 read value disappears; L12 and L14 late write changes a read block; L67 and C8 [outdated servers](bugs/journal-12-outdated-servers-serve-old-blocks.md) (added); L68 missed fence or rename after a rebuild (added, not reproduced) |
 | A hang, stall or false error, in the known issues | L24 power loss beside an outage; L31 version fence; L34, L35 stall bounds; L36 flapping server (added, not reproduced); L37 p99 ratio; L47 reservations; L55 idle owner; L86 and C5 repair reserve; L98 simulated timeouts |
 | A leak that stays documented; a fix would be a feature | L85 a certificate reaches a later volume of its name; L79 the map is not encrypted; L78 erasure misses spare sectors of plaintext disks |
 | No fix is possible, because the data or the distinction is gone | L1, L3, L5, L6, L18, L19 more faults than copies; L2 disks that ignore flushes; L54 hosts with one address and certificate; L82 all keys lost |
@@ -24,8 +24,8 @@ commit 5dd44c1, and ran the runbook's commands on a local cluster; the last tabl
 | Item | On commit 5dd44c1 |
 |---|---|
 | L9 | The help of `--grace-period` still described it, and was corrected. |
-| L66 | Ended for the volume commands, but [not for the disk commands](lineage-4-rebuild-discards-drain.md). |
-| L68 | [Ended](limits-2-rebuild-undoes-confirmed-change.md) for a plain rebuild. After `--allow-incomplete`, names, owners, fences and data can still be old. |
-| L85, L54, L79, L83 | Unchanged; see [journal-10](journal-10-identity-by-name-and-address.md). |
+| L66 | Ended for the volume commands, but [not for the disk commands](bugs/lineage-4-rebuild-discards-drain.md). |
+| L68 | [Ended](bugs/limits-2-rebuild-undoes-confirmed-change.md) for a plain rebuild. After `--allow-incomplete`, names, owners, fences and data can still be old. |
+| L85, L54, L79, L83 | Unchanged; see [journal-10](bugs/journal-10-identity-by-name-and-address.md). |
 | L101 | Each figure now names its release or commit. |
 | C7 | The wait beside one offline and one failed replica was missing from the limits, and was added. |

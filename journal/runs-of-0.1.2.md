@@ -30,7 +30,7 @@ uses TCP.
 | NBD, shared memory behind the gateway | 126 / 130 / 128 | 166 / 161 / 163 |
 | NBD, TCP | 98 / 99 / 99 | 206 / 206 / 205 |
 
-The ratios depend on the host; this one has Zen 5 cores. [On another](./data-path.md#total-of-all-series),
+The ratios depend on the host; this one has Zen 5 cores. [On another](data-path.md#total-of-all-series),
 TCP reached only 3.3 to 3.8 times Ceph's operations at 4.6 to 4.9 times less CPU time.
 
 `bench/data_path/compare.py LAUNCHER disk` runs the mix, reads, writes and depth 1 of both systems
@@ -42,7 +42,7 @@ on the disk.
         tee /dev/stderr | bench/data_path/plot_drain.py docs/images/drain-rate-p99.png
 
 One of six servers, with 1.6 GB, is drained on the disk while the mix runs at 5,000 operations a
-second. The systems alternate. evacstore's load is [`evac bench`](../docs/bench.md), timed from the scheduled
+second. The systems alternate. evacstore's load is [`evac bench`](../docs/reference/bench.md), timed from the scheduled
 arrivals; Ceph's is fio, timed from submission. Ceph's time includes peering and up to 2 s of status
 delay, which understates the rate of a drain this short. A p99 above 10 ms before a drain is a
 period in which the host slowed the disk.
@@ -108,16 +108,16 @@ coalescing ends within 60 ms of the load.
 | 330,000 operations a second | 190,000 | Missed |
 | Reads at 85% of the disk | 180 / 179 / 174 / 176% | Met |
 | Writes at 85% of a third of the disk | 169 / 164 / 170 / 160% | Met |
-| Depth 1: a read within 2 times and a write within 2.5 times the disk's | Read: 1.8 / 1.8 / 1.6 / 1.6 times. Write: 2.0 / 2.7 / 2.1 / 1.8 | Read met. Write missed in one run, and [usually](./device-path.md#queue-depth-1) where the disk is faster |
+| Depth 1: a read within 2 times and a write within 2.5 times the disk's | Read: 1.8 / 1.8 / 1.6 / 1.6 times. Write: 2.0 / 2.7 / 2.1 / 1.8 | Read met. Write missed in one run, and [usually](device-path.md#queue-depth-1) where the disk is faster |
 | NBD at 70% of the library | Shared memory: 67 / 71 / 69%. TCP: 73 / 72 / 69% | Missed in three of six runs |
 | 2 GB/s per gateway | Shared memory: 8.3 / 8.5 / 8.4 GB/s. TCP: 6.4 / 6.5 / 6.5 | Met |
 | Loaded drain at twice Ceph's rate, below its p99 | 1.6 / 2.7 / 2.2 times at latency ratio 1000 | Rate missed in one run; p99 met |
 | Idle drain at 85% of the disk's copy rate | 153 / 114 / 160% of fio; 62 / 61 / 61% of tuned fio | Missed against tuned fio |
-| 24 bytes per block; restart within 60 s | See [Disk format](../docs/disk-format.md#figures) | Met; the restart is extrapolated |
+| 24 bytes per block; restart within 60 s | See [Disk format](../docs/reference/disk-format.md#figures) | Met; the restart is extrapolated |
 | An idle server below 1% of a core | 0.8% | Met |
 
-[journal/data-path.md](./data-path.md) and
-[journal/device-path.md](./device-path.md) have the causes.
+[journal/data-path.md](data-path.md) and
+[journal/device-path.md](device-path.md) have the causes.
 
 ## Other requests and commands
 
@@ -168,7 +168,7 @@ open-loop: 550 operations of 64 KiB a second per server, 76% reads, all verified
 destroyed, whose loss the operator confirms with `evac disk fail`.
 
 Traffic passes through software tunnels on the machines' own cores, and processors differ by up to a
-factor of 2. `bench/cluster/` has the programs; [the journal](./large-cluster.md) has the
+factor of 2. `bench/cluster/` has the programs; [the journal](large-cluster.md) has the
 procedure. Latencies are read / write p99 in ms.
 
 | Servers | 20 | 100 | 600 |

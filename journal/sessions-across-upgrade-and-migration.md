@@ -68,7 +68,7 @@ leaves A's record, which A's own close erases. That is evidence of a later write
 
 One of those scenarios failed: a disk without the extent's stored entry, rolled back to before a rejoin of format 2, revived a discarded write under a session.
 Such a join has no revision, so its migrated blocks passed as current. Freeing them would lose the extent if all three members lack their entries, and
-0.3's reversion had [lost a copy](seed-32713-acknowledged-copy-is-reverted.md). The disk now keeps them and counts as salvaged, so its peers disprove the write.
+0.3's reversion had [lost a copy](bugs/seed-32713-acknowledged-copy-is-reverted.md). The disk now keeps them and counts as salvaged, so its peers disprove the write.
 If all three members do so, the extent waits for `evac disk accept-salvage`.
 
 The test of a sweep that a rebuild interrupts also passes without the sweeper's comparison of `revision_base`. A rebuild restarts the whole controller,

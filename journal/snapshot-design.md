@@ -114,7 +114,7 @@ Half of the seeds take snapshots. A quorum read hides one wrong replica, so the 
 Its first 320 seeds found one wrong answer, in four runs. The client sends a slow request to further controllers. One of those copies of a creation
 arrived after the snapshot had been created and deleted, and created it again: the same UUID had other contents. The record now keeps the UUIDs of its last 16 deleted snapshots.
 
-After that fix, seeds 1 to 1,000 and 100 seeds with long outages made 3,967 snapshots, without a wrong answer. Three of them met the [write timeout](journal-7-write-timeout-in-burst.md) of 0.3 s.
+After that fix, seeds 1 to 1,000 and 100 seeds with long outages made 3,967 snapshots, without a wrong answer. Three of them met the [write timeout](bugs/journal-7-write-timeout-in-burst.md) of 0.3 s.
 The first 25 seeds with snapshots missed three planted bugs of the writer's rules, which therefore name directed tests. Two planted bugs exposed weak tests: in one, a resumed drain chose
 another target than the damaged one; in the other, a second copy of the same rule hid the bug.
 

@@ -82,7 +82,7 @@ A test of prefetches found a starved flush: a client whose requests follow each 
 
 ## Real processes
 
-[Performance](../docs/performance.md#storm) has the rates. Counters in the scheduler gave this share of a disk's time in the middle of the drain with 1 GiB extents:
+[Performance](../docs/reference/performance.md#storm) has the rates. Counters in the scheduler gave this share of a disk's time in the middle of the drain with 1 GiB extents:
 
 | | Copies and read-backs | Seeks to them | Client reads | Log | Destaging, flush and commit | Scrubbing and returns | Idle |
 |---|---|---|---|---|---|---|---|

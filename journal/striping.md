@@ -42,7 +42,7 @@ These are calculated, for extents of 1 GiB.
 - **Thin space** does not change. Disks allocate single blocks, and an unused extent is only a map entry.
 - **Drain rate.** A full extent is the same to a copy whatever its layout. A volume's last group is partly
   filled in every extent, so it moves as up to 16 small copies and not one. The benchmark's storm, whose
-  volumes are striped, drains at the rate in `docs/large-requests.md`; no unstriped run was made beside it.
+  volumes are striped, drains at the rate in `docs/design/large-requests.md`; no unstriped run was made beside it.
 - **Loss.** The bytes that a lost extent takes are the same, but they damage 16 times as many studies.
 
 ## Choice

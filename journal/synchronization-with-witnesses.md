@@ -8,7 +8,7 @@ or all three. Two ordinary faults stopped extents whose acknowledged data was in
 | Faults | 0.3 |
 |---|---|
 | A power loss, after which one server stays down | Its extents waited for `evac disk fail` |
-| A disk dies while another server is in maintenance | [No repair and no reads](evacuation-6-second-loss-beside-offline-server.md) |
+| A disk dies while another server is in maintenance | [No repair and no reads](bugs/evacuation-6-second-loss-beside-offline-server.md) |
 
 A copy could also make a fenced write visible, as its second holder. So a synchronization ran ballots, unverified members gave promises,
 and a sole survivor stored a mark ([the bugs](union-rule-after-takeover.md)).
@@ -19,7 +19,7 @@ and a sole survivor stored a mark ([the bugs](union-rule-after-takeover.md)).
 |---|---|
 | Wait for the offline member | 0.3. With 600 servers, one is usually absent after a power loss. |
 | [Wait for 10 s only](rollback-limits.md) | A value that was read can disappear. |
-| [Prove that no rollback happened](copies-3-restart-beside-dead-server.md) | Works for a restart, but a power loss erases the proof. |
+| [Prove that no rollback happened](bugs/copies-3-restart-beside-dead-server.md) | Works for a restart, but a power loss erases the proof. |
 | Return only what the whole write set holds | Chosen |
 
 The last option had been rejected twice, and a Spin model "proved" that no design avoids the wait. That model required that any two members
@@ -27,7 +27,7 @@ can complete a read without the map. Once a doubtful read may wait for a change 
 
 ## Rules
 
-[Synchronization](../docs/synchronization.md#witnesses) has them. Each has a counterexample in `spec/visibility.pml`:
+[Synchronization](../docs/design/synchronization.md#witnesses) has them. Each has a counterexample in `spec/visibility.pml`:
 
 | Without | Failure |
 |---|---|
@@ -55,7 +55,7 @@ without a violation; each pair of the three was complete.
 
 ## Old clones of all three disks
 
-In 0.3, three disks without serial numbers that had all changed servers [confirmed each other](durability-3-two-clones.md), so three old clones served old data.
+In 0.3, three disks without serial numbers that had all changed servers [confirmed each other](bugs/durability-3-two-clones.md), so three old clones served old data.
 Waiting avoids that, so the exception is gone: a possible clone is never a witness. Moving all three disks of an extent at once now needs
 `evac disk accept-salvage` for one of them, unless they have serial numbers.
 
@@ -67,7 +67,7 @@ replica, which a fourth rollback defeats. The same argument covers two rollbacks
 
 - Two rolled-back disks beside an offline member now serve old data; 0.3 waited. So does one mistaken `evac disk fail` of a running, partitioned
   server beside an offline one; in 0.3 that took two.
-- Reads that are not known to be saved cost more; see the [protocol](../docs/protocol.md#read).
+- Reads that are not known to be saved cost more; see the [protocol](../docs/design/protocol.md#read).
 
 ## Structure
 
@@ -82,7 +82,7 @@ path without a proof: a replica that an offer had created was freed when a snaps
 | 44 | No recovery | Both disks of a short set had changed servers, so neither was a witness. A short set acknowledges no write, so its two answers now suffice. Spin (`RELOCATED_DISKS`) shows that one old clone loses nothing, and two lose only an unacknowledged write that was read. |
 | 529, 20000661, 20003711, 20005753 | No recovery | The simulation killed both disks of a short set, which is the intended wait of the table above. Running `accept-loss` there would have needed an exemption in the linearizability check, so one of the disks returns instead. |
 
-An independent tester (a model) showed two waits beside one offline member that `docs/promises.md` had omitted. In one, a member was rolled back to before its join, and
+An independent tester (a model) showed two waits beside one offline member that `docs/reference/promises.md` had omitted. In one, a member was rolled back to before its join, and
 so counted as salvaged. In the other, it had not caught up after a short set. Either way a single restarted disk remains, and serving would risk old data after its rollback,
 while the offline member can still supply the answer. The waits stay, and the page lists them.
 

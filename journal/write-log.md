@@ -2,7 +2,7 @@
 
 **Problem.** In release 0.3 a write takes three seeks: its slot and both journal copies. At the reference load that leaves a `nearline` disk
 3.6 to 4.4 MB/s for a drain, with a write p99 of 200 ms. The commit cannot simply be dropped: after one request, a torn write and a damaged
-acknowledged one have the same bytes, and [that made an acknowledged write revert](journal-11-damaged-write-reverts.md).
+acknowledged one have the same bytes, and [that made an acknowledged write revert](bugs/journal-11-damaged-write-reverts.md).
 The published rate of 6.7 was wrong too. It counted flushed blocks in a drain that was cut off before most read-backs.
 
 ## The write path

@@ -17,7 +17,7 @@ migration between hosts failed.
 
 Blocks are decided lazily, by reads and by the leader's sweep. Reconciling a volume before its activation was rejected, because one
 of its up to 600 servers is usually absent. A seal for each extent would need replicas to lower their versions, which had caused
-[a lost copy](seed-32713-acknowledged-copy-is-reverted.md).
+[a lost copy](bugs/seed-32713-acknowledged-copy-is-reverted.md).
 
 No design orders an unanswered write of a plain NBD connection against the client's other connections, or knows whether a plain
 client has kept its cache. Only a token gives that.

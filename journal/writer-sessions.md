@@ -60,5 +60,5 @@ planted bugs therefore name a scripted test.
   The gateway could report that it has no write in progress, and keep the volume settled. That is not built.
 - **A trim beside a dead server filled the index of a small disk.** It queried 16 extents at once, saw no pressure, and then wrote
   all their unsettled holes. Such extents now take turns, and each repeats its query.
-- **Two errors of the checker:** [seed 74994](seed-74994-read-through-closed-handle.md), and seed 988, in which a connection stayed
+- **Two errors of the checker:** [seed 74994](bugs/seed-74994-read-through-closed-handle.md), and seed 988, in which a connection stayed
   refused after its host was unfenced.

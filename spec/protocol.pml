@@ -1,4 +1,4 @@
-/* One block under the protocol of docs/protocol.md; see README.md. Every step is one d_step.
+/* One block under the protocol of docs/design/protocol.md; see README.md. Every step is one d_step.
  * Parameters: d is a disk, r a round, w a write, E an epoch, V a version. (Spin rejects an inline
  * parameter whose name is a prefix of a field in its argument, hence the capitals.) */
 #include "macros.pml"

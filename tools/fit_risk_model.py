@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Fits and evaluates the disk risk model on the Backblaze series; see docs/risk-score.md.
+"""Fits and evaluates the disk risk model on the Backblaze series; see docs/reference/risk-score.md.
 
 Drives are split into a training half and a held-out half by a hash of their identifier. `fit`
 uses only the training half and is deterministic. `evaluate` measures the compiled scorer.

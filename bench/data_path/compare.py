@@ -1,5 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures evacstore, Ceph and the bare device alternately with fio; see docs/performance.md."""
+"""Measures evacstore, Ceph and the bare device alternately with fio; see
+docs/reference/performance.md."""
 
 import argparse
 import contextlib

@@ -1,5 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures several builds alternately on tmpfs with `evac bench`; see docs/performance.md."""
+"""Measures several builds alternately on tmpfs with `evac bench`; see
+docs/reference/performance.md."""
 
 import argparse
 import contextlib

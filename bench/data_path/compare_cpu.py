@@ -1,6 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures evacstore and Ceph alternately on tmpfs, with fio verifying every read; see
-docs/performance.md."""
+docs/reference/performance.md."""
 
 import argparse
 import contextlib

@@ -1,5 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures evacstore and its bare disk in alternating pairs of runs; see docs/performance.md."""
+"""Measures evacstore and its bare disk in alternating pairs of runs; see
+docs/reference/performance.md."""
 
 import argparse
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Drains one server of evacstore and of Ceph alternately on the disk; see docs/performance.md."""
+"""Drains one server of evacstore and of Ceph alternately on the disk; see
+docs/reference/performance.md."""
 
 import argparse
 import json

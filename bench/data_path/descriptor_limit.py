@@ -1,6 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures what the library's connection limit costs, with TLS and uniform traffic to 60 servers
-of three shards; see docs/library.md."""
+of three shards; see docs/guide/library.md."""
 
 import argparse
 import resource

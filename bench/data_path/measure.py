@@ -1,5 +1,5 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures the data path of one evac binary; see docs/performance.md."""
+"""Measures the data path of one evac binary; see docs/reference/performance.md."""
 
 import argparse
 import time

@@ -1,5 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures a storage server's memory and restart time at several sizes; see docs/performance.md."""
+"""Measures a storage server's memory and restart time at several sizes; see
+docs/reference/performance.md."""
 
 import argparse
 import os

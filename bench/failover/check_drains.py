@@ -1,8 +1,8 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Checks that a storm ends without loss while its disks die, hang, return errors and slow down.
 
-Prints its progress as JSON lines, and exits with status 1 if a check fails; see docs/evacuation.md.
-"""
+Prints its progress as JSON lines, and exits with status 1 if a check fails; see
+docs/operations/evacuation.md. """
 
 import argparse
 import json

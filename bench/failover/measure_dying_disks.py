@@ -1,7 +1,7 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Compares a storm whose flagged disks hang, pause and crawl with one whose disks behave.
 
-Prints one JSON line for each storm; see docs/failure-detection.md.
+Prints one JSON line for each storm; see docs/design/failure-detection.md.
 """
 
 import argparse

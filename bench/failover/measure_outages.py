@@ -1,8 +1,8 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Prints the longest request of each outage in a storm, through NBD and the library.
 
-Needs root and nft; see docs/overload.md. The exit status is 1 if an event misses a target. A wrong
-read or a failed request ends the run.
+Needs root and nft; see docs/design/overload.md. The exit status is 1 if an event misses a target. A
+wrong read or a failed request ends the run.
 """
 
 import argparse

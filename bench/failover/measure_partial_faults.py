@@ -2,7 +2,7 @@
 """Measures the longest client stall under partial network faults, and after a power loss.
 
 Needs root, nft and tc, and runs in a network namespace of its own. Prints one JSON line for each
-fault; see docs/failure-detection.md.
+fault; see docs/design/failure-detection.md.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures the longest client stall for each kind of fault; see docs/promises.md."""
+"""Measures the longest client stall for each kind of fault; see docs/reference/promises.md."""
 
 import argparse
 import contextlib

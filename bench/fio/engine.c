@@ -1,4 +1,4 @@
-/* An external I/O engine for fio 3.33 on libevac; see docs/library.md.
+/* An external I/O engine for fio 3.33 on libevac; see docs/guide/library.md.
  *
  * Each job has one polled client, so fio's own thread sends and receives. The file name of a job is
  * the name of its volume. */

@@ -1,5 +1,5 @@
 /* An external I/O engine for fio 3.33 that wraps the engine named by $FIO_INNER_ENGINE and checks
- * every read by the job's `verify` method; see docs/performance.md.
+ * every read by the job's `verify` method; see docs/reference/performance.md.
  *
  * fio itself checks every read only in a job that does not write. */
 

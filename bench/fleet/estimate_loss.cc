@@ -1,5 +1,6 @@
 // Estimates the annual probability of losing an extent, with and without failure prediction; see
-// docs/sizing.md. Every simulated year has one storm, in which some disks fail within a window.
+// docs/operations/sizing.md. Every simulated year has one storm, in which some disks fail within a
+// window.
 //
 // An extent is lost if its three disks fail before one copy has been moved off them. Its first
 // failure or flag queues it behind the other disks that wait, and its second moves it to the front.

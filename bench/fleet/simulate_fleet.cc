@@ -1,4 +1,5 @@
-// Runs a storm on a fleet in virtual time, with the production controller; see docs/sizing.md.
+// Runs a storm on a fleet in virtual time, with the production controller; see
+// docs/operations/sizing.md.
 
 #include <CLI/CLI.hpp>
 

@@ -1,5 +1,5 @@
 // Times the comparison of three full replicas that differ in one block, without sockets; see
-// docs/sizing.md.
+// docs/operations/sizing.md.
 
 #include <ctime>
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Restarts a real storage server whose disks hold the entries of 20 TB each; see docs/sizing.md."""
+"""Restarts a real storage server whose disks hold the entries of 20 TB each; see
+docs/operations/sizing.md."""
 
 import argparse
 import json

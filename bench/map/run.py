@@ -1,5 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures the map service at fleet size and prints one JSON line per phase; see docs/sizing.md."""
+"""Measures the map service at fleet size and prints one JSON line per phase; see
+docs/operations/sizing.md."""
 
 import argparse
 import itertools

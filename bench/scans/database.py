@@ -1,5 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures pgbench on ext4 on `nearline` disks, with and without flash; see docs/performance.md.
+"""Measures pgbench on ext4 on `nearline` disks, with and without flash; see
+docs/reference/performance.md.
 
 It needs root, nbdfuse, a loop device and Debian's postgresql.
 """

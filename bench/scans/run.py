@@ -1,5 +1,5 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures large requests through NBD on modelled hard disks; see docs/large-requests.md.
+"""Measures large requests through NBD on modelled hard disks; see docs/design/large-requests.md.
 
 Prints a line of JSON for each measure. A wrong read or a failed request ends the run.
 """

@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 DISK_COUNT = 12_000
 DATA_BYTES = 4e15
 FLAGGED_COUNT = 400
-# Reads plus writes of copies that a disk sustains beside its clients; see docs/evacuation.md.
+# Reads plus writes of copies that a disk sustains beside its clients; see
+# docs/operations/evacuation.md.
 DISK_BYTES_PER_SECOND = 40e6
 DETECTION_SECONDS = 60
 YEAR_SECONDS = 365 * 86_400

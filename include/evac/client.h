@@ -12,7 +12,7 @@
 
 #include "evac.h"
 
-/// The C++23 interface of libevac; see docs/library.md. Errors are returned, never thrown.
+/// The C++23 interface of libevac; see docs/guide/library.md. Errors are returned, never thrown.
 namespace evacstore {
 
 struct Error {
@@ -62,7 +62,7 @@ class Volume {
 
   EVAC_API Result<void> read(uint64_t offset, std::span<std::byte> destination) const;
   /// The first write to an ordinary volume takes its ownership, which ends once the owner has
-  /// closed all its writable handles and connections to the volume; see docs/ownership.md.
+  /// closed all its writable handles and connections to the volume; see docs/guide/ownership.md.
   EVAC_API Result<void> write(uint64_t offset, std::span<const std::byte> source) const;
   /// Whole blocks release their space.
   EVAC_API Result<void> write_zeroes(uint64_t offset, uint64_t length) const;

@@ -1,7 +1,7 @@
 #pragma once
 
 /* The C interface of libevac. Each function has the contract of its counterpart in evac/client.h;
- * see also docs/library.md. Pointers must not be NULL unless stated otherwise. */
+ * see also docs/guide/library.md. Pointers must not be NULL unless stated otherwise. */
 
 #include <stdbool.h>
 #include <stddef.h>

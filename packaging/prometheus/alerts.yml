@@ -1,4 +1,4 @@
-# Alert rules; see docs/monitoring.md. Each cluster has its own job, named "evacstore...".
+# Alert rules; see docs/operations/monitoring.md. Each cluster has its own job, named "evacstore...".
 # Every controller reports the whole cluster, so the rules aggregate over the instances.
 groups:
   - name: evacstore

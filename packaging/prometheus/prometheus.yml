@@ -1,4 +1,4 @@
-# An example configuration of Prometheus; see docs/monitoring.md.
+# An example configuration of Prometheus; see docs/operations/monitoring.md.
 rule_files:
   - alerts.yml
 

@@ -17,7 +17,7 @@
 #include "base/immortal.h"
 #include "base/result.h"
 
-/// The binary encoding of messages and records; see docs/wire-format.md.
+/// The binary encoding of messages and records; see docs/reference/wire-format.md.
 ///
 /// An aggregate is encoded as its fields in declaration order. To extend one, declare
 /// `static constexpr size_t kPositionalFieldCount` as its present number of fields, and append the

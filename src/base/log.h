@@ -5,7 +5,8 @@
 #include <string>
 #include <string_view>
 
-/// One line on stderr for each record, whatever the arguments contain; see docs/monitoring.md.
+/// One line on stderr for each record, whatever the arguments contain; see
+/// docs/operations/monitoring.md.
 namespace evac {
 
 enum class LogLevel : uint8_t { debug, info, warning, error, off };

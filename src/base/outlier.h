@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 
-/// The comparison behind all failure detection; see docs/failure-detection.md.
+/// The comparison behind all failure detection; see docs/design/failure-detection.md.
 namespace evac {
 
 inline constexpr int kOutlierFactor = 8;

@@ -6,7 +6,7 @@
 #include <span>
 #include <string_view>
 
-/// The self-describing data that the benchmark writes; see docs/bench.md.
+/// The self-describing data that the benchmark writes; see docs/reference/bench.md.
 namespace evac::bench {
 
 inline constexpr size_t kSectorSize = 4096;

@@ -5,7 +5,7 @@
 namespace evac {
 
 /// Assigns the layers of one session's writes, and reports to the controllers when a pending
-/// snapshot has all of its writes; see docs/snapshot-creation.md.
+/// snapshot has all of its writes; see docs/design/snapshot-creation.md.
 class LayerTracker {
  public:
   /// Succeeds once the cached record has a generation above its argument.

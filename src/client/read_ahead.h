@@ -8,7 +8,7 @@
 namespace evac {
 
 /// Detects the sequential readers of one volume, and asks replicas on hard disks to prefetch what
-/// they will read. It affects only latency; see docs/large-requests.md.
+/// they will read. It affects only latency; see docs/design/large-requests.md.
 class ReadAhead {
  public:
   ReadAhead(ClientContext& context, const ExtentCache& cache, VolumeId volume,

@@ -8,7 +8,7 @@
 
 namespace evac {
 
-/// One attempt to read consecutive blocks at one epoch; see "Read" in docs/protocol.md. Each
+/// One attempt to read consecutive blocks at one epoch; see "Read" in docs/design/protocol.md. Each
 /// request is for all of them, and each block has its own quorum.
 class ReadAttempt {
  public:

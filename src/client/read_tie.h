@@ -5,7 +5,7 @@
 namespace evac {
 
 /// Cancels the queued requests of one read as soon as a replica starts it, and says when to queue
-/// it on one more. It affects only latency; see "Tied reads" in docs/protocol.md.
+/// it on one more. It affects only latency; see "Tied reads" in docs/design/protocol.md.
 class ReadTie {
  public:
   /// `stagger` is the time from one member to the next.

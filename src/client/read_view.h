@@ -7,7 +7,7 @@
 
 namespace evac {
 
-/// What a reader knows before it sends a read; see "Read" in docs/protocol.md. A read quorum
+/// What a reader knows before it sends a read; see "Read" in docs/design/protocol.md. A read quorum
 /// suffices for a version that is known to be saved. Any other needs the whole write set, so the
 /// default value is safe for every reader.
 struct ReadView {

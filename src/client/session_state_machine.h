@@ -5,8 +5,8 @@
 
 namespace evac {
 
-/// The client's state of one writable session of an ordinary volume; see docs/takeover.md. It
-/// performs no I/O: ExclusiveSession sends the requests, and passes their results as events.
+/// The client's state of one writable session of an ordinary volume; see docs/design/takeover.md.
+/// It performs no I/O: ExclusiveSession sends the requests, and passes their results as events.
 class SessionStateMachine {
  public:
   enum class State : uint8_t {

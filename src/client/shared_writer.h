@@ -8,8 +8,9 @@
 
 namespace evac {
 
-/// Writes a shared volume at one generation, under reserved versions; see docs/shared-volumes.md.
-/// A write ends with its task. After a failure it can take effect, unless `is_refusal` holds.
+/// Writes a shared volume at one generation, under reserved versions; see
+/// docs/design/shared-volumes.md. A write ends with its task. After a failure it can take effect,
+/// unless `is_refusal` holds.
 class SharedWriter {
  public:
   /// `blocks` must outlive the writer.

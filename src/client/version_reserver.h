@@ -16,7 +16,8 @@ struct ReservedVersion {
   ReplicaSet granting_disks{};
 };
 
-/// Reserves the versions of one client's writes to a shared volume; see docs/shared-volumes.md.
+/// Reserves the versions of one client's writes to a shared volume; see
+/// docs/design/shared-volumes.md.
 class VersionReserver {
  public:
   explicit VersionReserver(OperationRetrier& retrier) : retrier_(retrier) {}

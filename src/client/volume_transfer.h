@@ -5,8 +5,8 @@
 #include "protocol/admin_messages.h"
 #include "protocol/snapshot_messages.h"
 
-/// Rewrites a volume, which is partial meanwhile; see "Transfers" in docs/snapshot-creation.md. An
-/// interrupted transfer is completed by repeating it.
+/// Rewrites a volume, which is partial meanwhile; see "Transfers" in
+/// docs/design/snapshot-creation.md. An interrupted transfer is completed by repeating it.
 namespace evac {
 
 /// Receives the bytes of data that have been copied so far, and those of the whole copy.

@@ -5,7 +5,7 @@
 #include "runtime/task_scope.h"
 
 /// A refusal tells its caller that no byte of the write ever takes effect; see "Refused writes" in
-/// docs/takeover.md.
+/// docs/design/takeover.md.
 namespace evac {
 
 inline bool is_refusal(ErrorCode code) {

@@ -5,7 +5,7 @@
 #include "base/result.h"
 
 /// Replaces the authorities of a certificate directory in three steps, each of which can be
-/// repeated; see docs/certificates.md.
+/// repeated; see docs/operations/certificates.md.
 namespace evac {
 
 enum class RotationStep : uint8_t {

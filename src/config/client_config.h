@@ -11,7 +11,8 @@ namespace evac {
 /// Name of the client configuration inside a local cluster directory.
 inline constexpr std::string_view kClientConfigName = "client.toml";
 
-/// How to reach a cluster; see docs/configuration.md. Addresses have the form "host:port".
+/// How to reach a cluster; see docs/reference/configuration.md. Addresses have the form
+/// "host:port".
 struct ClientConfig {
   /// Never empty.
   std::vector<std::string> controllers;

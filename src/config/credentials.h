@@ -5,7 +5,7 @@
 
 /// A credential directory holds one identity, under the file names that libnbd and qemu expect.
 /// A certificate directory holds the authorities of a cluster and the credential directories that
-/// they have issued. See docs/security.md.
+/// they have issued. See docs/operations/security.md.
 namespace evac {
 
 /// The subdirectory of a controller's credential directory with its identity toward etcd.

@@ -7,7 +7,7 @@
 #include "base/result.h"
 
 /// The revoked serial numbers that are installed with a server's credentials. They outlast the loss
-/// or rollback of every data directory; see docs/certificates.md.
+/// or rollback of every data directory; see docs/operations/certificates.md.
 namespace evac {
 
 /// In a credential directory. Each line has one serial number in hexadecimal.

@@ -6,7 +6,7 @@
 
 #include "base/result.h"
 
-/// The file with the keys that encrypt the map in etcd; see docs/encryption.md#the-map.
+/// The file with the keys that encrypt the map in etcd; see docs/operations/encryption.md#the-map.
 namespace evac {
 
 /// In the directory of the authorities, and in a controller's credentials toward etcd.

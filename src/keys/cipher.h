@@ -9,7 +9,7 @@
 
 struct gcry_cipher_handle;
 
-/// The cryptography of the disks and the map; see docs/encryption.md.
+/// The cryptography of the disks and the map; see docs/operations/encryption.md.
 namespace evac {
 
 inline constexpr size_t kClusterKeySize = 32;

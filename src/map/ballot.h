@@ -4,7 +4,7 @@
 
 /// A ballot is a version under which the replicas decide a block after a takeover. The ballots of a
 /// generation lie above all versions of earlier generations, and below its own writes; see
-/// docs/takeover.md.
+/// docs/design/takeover.md.
 namespace evac {
 
 /// The major part of a shared volume's version is a time in nanoseconds. A generation is a map

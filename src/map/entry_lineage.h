@@ -4,7 +4,7 @@
 #include "map/records.h"
 
 /// Relates the entry that a disk has stored to the map's entry, across rebuilds of the map; see
-/// docs/map-format.md.
+/// docs/reference/map-format.md.
 namespace evac {
 
 enum class Lineage : uint8_t {

@@ -68,7 +68,7 @@ struct EntryOrigin {
   Epoch loss_epoch = Epoch::none;
 };
 
-/// The map entry of one extent; see docs/protocol.md.
+/// The map entry of one extent; see docs/design/protocol.md.
 struct ExtentEntry {
   static constexpr size_t kPositionalFieldCount = 5;
 

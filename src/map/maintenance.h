@@ -4,7 +4,7 @@
 
 #include "map/records.h"
 
-/// Planned outages; see docs/maintenance.md.
+/// Planned outages; see docs/operations/maintenance.md.
 namespace evac {
 
 /// The numeric values are part of the map and wire formats.

@@ -9,7 +9,7 @@
 #include "map/ownership_migration.h"
 #include "map/records.h"
 
-/// The layout of the map in the MapStore; see docs/map-format.md.
+/// The layout of the map in the MapStore; see docs/reference/map-format.md.
 namespace evac {
 
 /// Entries per key. More would save etcd's per-key overhead, but make every change larger.

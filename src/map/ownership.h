@@ -4,7 +4,7 @@
 
 #include "map/records.h"
 
-/// The state machine of a volume's writer sessions; see docs/takeover.md.
+/// The state machine of a volume's writer sessions; see docs/design/takeover.md.
 namespace evac {
 
 enum class SessionPhase : uint8_t {

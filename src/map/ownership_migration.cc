@@ -36,7 +36,8 @@ std::optional<Generation> find_outdated_limit(const VolumeRecord& volume, TokenI
 }
 
 /// Keeps the host caches eligible that release 0.3 permits to write, unless the record shows that
-/// another program has written after they began; see "Running guests" in docs/upgrading.md.
+/// another program has written after they began; see "Running guests" in
+/// docs/operations/upgrading.md.
 void migrate_host_caches(VolumeRecord& volume) {
   SessionState& state = volume.sessions;
   const Format3Ownership& old = volume.format3;

@@ -6,7 +6,7 @@
 #include "map/extent_entry.h"
 #include "map/records.h"
 
-/// The quorum rules of docs/protocol.md.
+/// The quorum rules of docs/design/protocol.md.
 namespace evac {
 
 /// What one replica reported about one block.

@@ -3,7 +3,7 @@
 #include "map/records.h"
 
 /// The parts of the map that disks store, and their position in the map's history; see
-/// docs/map-format.md.
+/// docs/reference/map-format.md.
 namespace evac {
 
 /// One state of the map. A rolled-back map reuses revisions, but never a timeline id.

@@ -9,7 +9,7 @@
 #include "map/health_history.h"
 #include "map/volume_record.h"
 
-/// The records of the map other than extent entries; see docs/map-format.md.
+/// The records of the map other than extent entries; see docs/reference/map-format.md.
 namespace evac {
 
 inline constexpr uint8_t kMapFormatVersion = 4;
@@ -29,7 +29,7 @@ struct ClusterRecord {
   uint32_t get_extent_blocks(const VolumeRecord& volume) const {
     return extent_blocks << volume.extent_size_shift;
   }
-  /// While this is true, nothing writes to the map or the disks; see docs/upgrading.md.
+  /// While this is true, nothing writes to the map or the disks; see docs/operations/upgrading.md.
   bool is_upgrade_pending() const { return format_version < kMapFormatVersion; }
   /// Returns `id`, followed by `interim_ids`.
   std::vector<Uuid> list_ids() const {

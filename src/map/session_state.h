@@ -7,7 +7,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 
-/// The part of a volume's record that orders its writer sessions; see docs/takeover.md.
+/// The part of a volume's record that orders its writer sessions; see docs/design/takeover.md.
 namespace evac {
 
 enum class TokenId : uint64_t { none = 0 };

@@ -5,7 +5,7 @@
 #include "map/volume_record.h"
 
 /// The state machine that creates a snapshot of one volume or of a group; see
-/// docs/snapshot-creation.md. In each function, the map has the records at `revision`.
+/// docs/design/snapshot-creation.md. In each function, the map has the records at `revision`.
 namespace evac {
 
 /// Returns the UUID of the snapshot that creation `id` takes of its member at `member_index`.

@@ -7,7 +7,8 @@
 #include "base/time.h"
 #include "map/session_state.h"
 
-/// The parts of a volume's record that describe its snapshots; see docs/snapshot-creation.md.
+/// The parts of a volume's record that describe its snapshots; see
+/// docs/design/snapshot-creation.md.
 namespace evac {
 
 inline constexpr size_t kMaximumSnapshotNameLength = 64;

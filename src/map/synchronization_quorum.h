@@ -6,7 +6,7 @@
 
 namespace evac {
 
-/// A Quorum with the rules of docs/synchronization.md.
+/// A Quorum with the rules of docs/design/synchronization.md.
 class SynchronizationQuorum : public Quorum {
  public:
   /// Returns what the map records about a disk. DiskPresence::failed must have been recorded at the

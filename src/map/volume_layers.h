@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 
-/// The part of a volume's record that defines its snapshots; see docs/snapshot-protocol.md.
+/// The part of a volume's record that defines its snapshots; see docs/design/snapshot-protocol.md.
 namespace evac {
 
 inline constexpr size_t kMaximumBoundaryCount = 256;

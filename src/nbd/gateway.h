@@ -19,7 +19,7 @@ struct GatewayOptions {
   Duration negotiation_timeout = 60s;
 };
 
-/// Exports every volume of the cluster over NBD; see docs/nbd.md. `security` applies to both
+/// Exports every volume of the cluster over NBD; see docs/guide/nbd.md. `security` applies to both
 /// NBD and the connections to the cluster. Creates its own event loops, blocks the calling
 /// thread and returns only if the gateway cannot start. The process may exit at any time.
 Error run_gateway(const TransportSecurity& security, const GatewayOptions& options,

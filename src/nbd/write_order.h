@@ -12,7 +12,7 @@
 namespace evac::nbd {
 
 /// Orders the writes of one connection against those of the other connections in its group, so that
-/// an abandoned write never follows a later request; see "Abandoned requests" in docs/nbd.md.
+/// an abandoned write never follows a later request; see "Abandoned requests" in docs/guide/nbd.md.
 class WriteOrder : public ListHook {
  public:
   /// The connections of one writer, which are on one thread.

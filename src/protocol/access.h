@@ -6,8 +6,8 @@
 #include "base/time.h"
 #include "net/rpc/rpc_server.h"
 
-/// What the holder of a certificate may do; see docs/security.md. A peer without an identity was
-/// admitted by a listener without TLS, and may do everything.
+/// What the holder of a certificate may do; see docs/operations/security.md. A peer without an
+/// identity was admitted by a listener without TLS, and may do everything.
 namespace evac {
 
 inline constexpr const char* kStorageRole = "storage";

@@ -203,7 +203,7 @@ enum class ClusterHealth : uint8_t { ok = 0, degraded = 1, critical = 2 };
 
 enum class CheckSeverity : uint8_t { info = 0, degraded = 1, critical = 2 };
 
-/// A condition that an operator should know about; see docs/monitoring.md.
+/// A condition that an operator should know about; see docs/operations/monitoring.md.
 struct HealthCheck {
   std::string code;
   CheckSeverity severity = CheckSeverity::info;
@@ -234,7 +234,7 @@ struct BatchStatus {
 /// The time that the client latencies of a ClusterStatus cover.
 inline constexpr Duration kLatencyWindow = 5s;
 
-/// All sizes count one copy of the data; see docs/capacity.md.
+/// All sizes count one copy of the data; see docs/operations/capacity.md.
 struct CapacityStatus {
   bool can_absorb_storm() const { return is_within(storm_limit_bytes); }
   bool can_absorb_rack_loss() const { return is_within(rack_loss_limit_bytes); }

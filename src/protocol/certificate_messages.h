@@ -6,7 +6,7 @@
 #include "net/tls/certificate_summary.h"
 #include "protocol/method.h"
 
-/// Requests about certificates, which controllers serve; see docs/certificates.md.
+/// Requests about certificates, which controllers serve; see docs/operations/certificates.md.
 namespace evac {
 
 inline constexpr Duration kRevocationPollInterval = 500ms;

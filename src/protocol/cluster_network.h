@@ -5,7 +5,7 @@
 
 namespace evac {
 
-/// How a process protects its connections; see docs/security.md.
+/// How a process protects its connections; see docs/operations/security.md.
 struct TransportSecurity {
   /// Absent for plain TCP.
   std::optional<TlsContext> tls;

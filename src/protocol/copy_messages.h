@@ -2,7 +2,7 @@
 
 #include "protocol/storage_messages.h"
 
-/// Requests from the target of a copy to its source; see docs/copy-path.md.
+/// Requests from the target of a copy to its source; see docs/design/copy-path.md.
 namespace evac {
 
 struct FetchBlocksRequest {

@@ -9,7 +9,7 @@
 #include "map/record_copies.h"
 #include "protocol/method.h"
 
-/// Requests to controllers that concern the cluster keys; see docs/encryption.md.
+/// Requests to controllers that concern the cluster keys; see docs/operations/encryption.md.
 namespace evac {
 
 /// Everything about a cluster key that is not secret.

@@ -7,9 +7,9 @@ namespace evac {
 /// How long a replica keeps the space of a LeaseSpaceRequest.
 inline constexpr Duration kLeaseLifetime = 2s;
 
-/// Precedes a write to a nearly full disk; see "New blocks" in docs/capacity.md. The replica leases
-/// space for those of the blocks that replace no data, or fails with ErrorCode::no_space. A
-/// repetition renews the lease.
+/// Precedes a write to a nearly full disk; see "New blocks" in docs/operations/capacity.md. The
+/// replica leases space for those of the blocks that replace no data, or fails with
+/// ErrorCode::no_space. A repetition renews the lease.
 struct LeaseSpaceRequest {
   static constexpr Method kMethod = Method::lease_space;
   struct Response {

@@ -7,8 +7,8 @@
 
 namespace evac {
 
-/// A disk's part in the write log of its server; see docs/write-log.md. The totals start when the
-/// disk is opened.
+/// A disk's part in the write log of its server; see docs/design/write-log.md. The totals start
+/// when the disk is opened.
 struct LogReport {
   /// The disk's ring accepts frames.
   bool is_ring_active = false;

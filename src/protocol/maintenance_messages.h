@@ -3,7 +3,7 @@
 #include "map/maintenance.h"
 #include "protocol/method.h"
 
-/// Requests about planned outages, which controllers serve; see docs/maintenance.md.
+/// Requests about planned outages, which controllers serve; see docs/operations/maintenance.md.
 namespace evac {
 
 /// Starts or extends a window for each target, if stopping them all is safe now.

@@ -2,7 +2,7 @@
 
 #include "protocol/snapshot_messages.h"
 
-/// Requests to the controllers of a mirrored volume's own cluster; see docs/mirroring.md.
+/// Requests to the controllers of a mirrored volume's own cluster; see docs/guide/mirroring.md.
 namespace evac {
 
 /// The source of the transfer with which `evac mirror start` creates a volume.

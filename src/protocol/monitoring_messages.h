@@ -9,7 +9,7 @@
 #include "protocol/ownership_messages.h"
 
 /// Requests to controllers about processes, the traffic of volumes and the audit log; see
-/// docs/monitoring.md.
+/// docs/operations/monitoring.md.
 namespace evac {
 
 inline constexpr Duration kProcessReportInterval = 1s;

@@ -7,7 +7,7 @@
 #include "map/volume_reference.h"
 #include "protocol/method.h"
 
-/// Requests to controllers about the sessions and owners of volumes; see docs/takeover.md.
+/// Requests to controllers about the sessions and owners of volumes; see docs/design/takeover.md.
 namespace evac {
 
 /// The NBD client for which a gateway acts. If `host` is empty, the sender acts for itself.

@@ -3,7 +3,7 @@
 #include "protocol/storage_messages.h"
 
 /// Requests for consecutive blocks of one extent. See
-/// "Ranges" in docs/protocol.md.
+/// "Ranges" in docs/design/protocol.md.
 namespace evac {
 
 inline constexpr uint32_t kMaximumRangeBlocks = 16;

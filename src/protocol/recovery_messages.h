@@ -7,7 +7,7 @@
 #include "map/record_copies.h"
 #include "protocol/method.h"
 
-/// The requests that recover from a lost or rolled-back map; see docs/map-recovery.md.
+/// The requests that recover from a lost or rolled-back map; see docs/operations/map-recovery.md.
 namespace evac {
 
 /// A controller notices the loss of the map only once a server has reached it.

@@ -2,7 +2,8 @@
 
 #include "protocol/storage_messages.h"
 
-/// The requests with which replicas make a block readable; see "Resolution" in docs/protocol.md.
+/// The requests with which replicas make a block readable; see "Resolution" in
+/// docs/design/protocol.md.
 namespace evac {
 
 /// Asks a member of `current` for a version of a block that a read may return. The member writes it

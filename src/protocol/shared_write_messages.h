@@ -2,7 +2,7 @@
 
 #include "protocol/storage_messages.h"
 
-/// The requests with which clients write a shared volume; see docs/shared-volumes.md.
+/// The requests with which clients write a shared volume; see docs/design/shared-volumes.md.
 namespace evac {
 
 /// Reserves a version for any blocks of an extent, in the replica's memory.

@@ -3,7 +3,8 @@
 #include "map/volume_reference.h"
 #include "protocol/method.h"
 
-/// Requests to controllers about snapshots, groups and transfers; see docs/snapshot-creation.md.
+/// Requests to controllers about snapshots, groups and transfers; see
+/// docs/design/snapshot-creation.md.
 namespace evac {
 
 /// Returns once the snapshot is ready on all volumes, and three servers' disks store that.

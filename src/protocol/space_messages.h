@@ -7,7 +7,7 @@
 #include "protocol/method.h"
 #include "protocol/store_statistics.h"
 
-/// The requests about the space that volumes use and reserve; see docs/volumes.md.
+/// The requests about the space that volumes use and reserve; see docs/guide/volumes.md.
 namespace evac {
 
 struct VolumeTally {

@@ -3,7 +3,7 @@
 #include "protocol/storage_messages.h"
 
 /// Requests about a ReadBlockRequest with the same `tie_id` that was sent on the same connection.
-/// Only the disk of their header is set. See "Tied reads" in docs/protocol.md.
+/// Only the disk of their header is set. See "Tied reads" in docs/design/protocol.md.
 namespace evac {
 
 /// Is answered when the read leaves the queue of the disk.

@@ -7,7 +7,8 @@
 #include "base/time.h"
 #include "protocol/method.h"
 
-/// Requests to controllers whose map has the format of an earlier release; see docs/upgrading.md.
+/// Requests to controllers whose map has the format of an earlier release; see
+/// docs/operations/upgrading.md.
 namespace evac {
 
 inline constexpr Duration kDiskCheckReportInterval = 200ms;

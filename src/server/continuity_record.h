@@ -7,7 +7,7 @@
 namespace evac {
 
 /// Keeps the position of a disk's journal outside the disk, which proves to the next process that
-/// the disk was not rolled back; see "Continuity" in docs/synchronization.md.
+/// the disk was not rolled back; see "Continuity" in docs/design/synchronization.md.
 class ContinuityRecord {
  public:
   /// Compares `store` with the previous content of `file`, and records its commits there from now

@@ -5,7 +5,7 @@
 namespace evac {
 
 /// Evidence that the map, at one revision, no longer needs what one disk stores of an extent; see
-/// "Freeing data" in docs/map-format.md. Only the disk's MapMirror can create one.
+/// "Freeing data" in docs/reference/map-format.md. Only the disk's MapMirror can create one.
 class FreeingProof {
  public:
   enum class Reason : uint8_t {

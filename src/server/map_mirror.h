@@ -14,7 +14,7 @@ namespace evac {
 struct DiskInventory;
 
 /// Keeps on one disk the records from which the map can be rebuilt, and the position in the map's
-/// history that they stem from; see docs/map-format.md.
+/// history that they stem from; see docs/reference/map-format.md.
 class MapMirror {
  public:
   MapMirror(DiskId id, BlockStore& store);

@@ -2,7 +2,7 @@
 
 #include "server/hosted_disk.h"
 
-/// Applies the entries of the map to one disk; see "Joins" in docs/synchronization.md.
+/// Applies the entries of the map to one disk; see "Joins" in docs/design/synchronization.md.
 namespace evac {
 
 /// True if the replica, entry or data that `disk` has of `extent` predates the join that `entry`

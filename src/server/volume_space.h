@@ -3,7 +3,7 @@
 #include "net/rpc/rpc_server.h"
 #include "server/shard_state.h"
 
-/// A shard's part in measuring and reserving the space of volumes; see docs/volumes.md.
+/// A shard's part in measuring and reserving the space of volumes; see docs/guide/volumes.md.
 namespace evac {
 
 /// Makes the disks hold the space of reserved volumes. Call it once the replicas have acted on

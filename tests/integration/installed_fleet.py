@@ -1,5 +1,5 @@
-"""A cluster that is installed as docs/installation.md says, with a loopback address and a root
-directory for each machine. The test takes the part of systemd."""
+"""A cluster that is installed as docs/operations/installation.md says, with a loopback address and
+a root directory for each machine. The test takes the part of systemd."""
 
 import contextlib
 import shutil

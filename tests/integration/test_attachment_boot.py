@@ -1,4 +1,4 @@
-"""The unit and the fstab line of docs/mounting.md, under systemd in a guest."""
+"""The unit and the fstab line of docs/guide/mounting.md, under systemd in a guest."""
 
 import re
 
@@ -31,7 +31,7 @@ WantedBy=srv-scans.mount
 
 
 def read_fstab_line():
-    manual = (REPOSITORY_ROOT / "docs/mounting.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/guide/mounting.md").read_text()
     return re.search(r"/run/evacstore/volumes/scans /srv/scans .*", manual)[0]
 
 

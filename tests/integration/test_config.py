@@ -7,7 +7,7 @@ from harness.programs import REPOSITORY_ROOT, run_evac
 
 
 def test_documented_role_files_are_valid(tmp_path):
-    manual = (REPOSITORY_ROOT / "docs/configuration.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/reference/configuration.md").read_text()
     examples = re.findall(r"```toml\n(role = .*?)```", manual, re.DOTALL)
     assert len(examples) >= 4
     for example in examples:

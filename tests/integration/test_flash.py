@@ -51,7 +51,7 @@ def test_flash_device_takes_no_extent_and_counts_in_no_capacity(start_cluster):
     metrics = HttpInterface(cluster).get_metrics()
     assert metrics[f'evac_flash_log_bytes{{flash="{devices[0]["id"]}"}}'] > 256 * MIB
     exported = {series.split("{")[0] for series in metrics if series.startswith("evac_flash")}
-    manual = (REPOSITORY_ROOT / "docs/flash.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/operations/flash.md").read_text()
     # A simulated device reports no wear.
     assert set(re.findall(r"evac_flash\w+", manual)) == exported | {"evac_flash_wear_percent"}
 

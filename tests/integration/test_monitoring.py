@@ -63,7 +63,7 @@ def test_rules_and_manual_name_the_exported_metrics(cluster):
     exported = {series.split("{")[0] for series in interface.get_metrics()}
     rules = (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()
     assert set(re.findall(r"evac_\w+", rules)) <= exported
-    manual = (REPOSITORY_ROOT / "docs/monitoring.md").read_text()
+    manual = (REPOSITORY_ROOT / "docs/operations/monitoring.md").read_text()
     assert set(re.findall(r"evac_\w+", manual)) == exported
 
 

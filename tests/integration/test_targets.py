@@ -1,4 +1,4 @@
-"""The kernel's iSCSI and NVMe/TCP targets of docs/targets.md, on two guests under systemd."""
+"""The kernel's iSCSI and NVMe/TCP targets of docs/guide/targets.md, on two guests under systemd."""
 
 import contextlib
 import re

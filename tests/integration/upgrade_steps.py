@@ -1,4 +1,4 @@
-"""The steps of docs/upgrading.md.
+"""The steps of docs/operations/upgrading.md.
 
 tools/build_previous_release.sh builds release 0.3. EVAC_PREVIOUS_BINARY replaces that program.
 """

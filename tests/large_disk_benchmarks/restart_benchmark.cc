@@ -1,4 +1,4 @@
-// Measures the time and memory to open the disks of a server; see docs/sizing.md.
+// Measures the time and memory to open the disks of a server; see docs/operations/sizing.md.
 
 #include <sys/resource.h>
 

@@ -1,4 +1,5 @@
-// Simulates the scrubbing of one `nearline` disk beside the reference load; see docs/sizing.md.
+// Simulates the scrubbing of one `nearline` disk beside the reference load; see
+// docs/operations/sizing.md.
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-// A seeded property test of the production controller's moves; see docs/placement.md.
+// A seeded property test of the production controller's moves; see docs/design/placement.md.
 
 #include <fmt/ranges.h>
 

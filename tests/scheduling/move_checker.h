@@ -4,8 +4,8 @@
 
 namespace evac::fleet {
 
-/// Checks the moves of a ModelCluster against the properties in docs/placement.md. It reads only
-/// the committed map and the disk model, and shares no code with placement.
+/// Checks the moves of a ModelCluster against the properties in docs/design/placement.md. It reads
+/// only the committed map and the disk model, and shares no code with placement.
 class MoveChecker {
  public:
   static constexpr Duration kGracePeriod = 15s;

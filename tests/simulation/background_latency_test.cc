@@ -1,4 +1,4 @@
-// Drains leave clients their latency; see docs/io-scheduling.md. All times are
+// Drains leave clients their latency; see docs/design/io-scheduling.md. All times are
 // virtual.
 
 #include "simulation/loaded_cluster.h"

@@ -1,4 +1,4 @@
-// Ballots that overlap each other or a write; see docs/takeover.md.
+// Ballots that overlap each other or a write; see docs/design/takeover.md.
 
 #include "simulation/scripted_takeover.h"
 

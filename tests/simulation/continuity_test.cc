@@ -1,4 +1,5 @@
-// A journal position outside the disk tells a restart from a rollback; see docs/synchronization.md.
+// A journal position outside the disk tells a restart from a rollback; see
+// docs/design/synchronization.md.
 
 #include "simulation/scripted_extent.h"
 

@@ -1,4 +1,4 @@
-// Reads of versions that are not known to be saved; see "Read" in docs/protocol.md.
+// Reads of versions that are not known to be saved; see "Read" in docs/design/protocol.md.
 
 #include "protocol/access.h"
 #include "simulation/scripted_takeover.h"

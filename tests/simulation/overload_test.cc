@@ -1,4 +1,5 @@
-// Busy hard disks recover from outages and overloads; see docs/overload.md. All times are virtual.
+// Busy hard disks recover from outages and overloads; see docs/design/overload.md. All times are
+// virtual.
 
 #include <ranges>
 

@@ -1,4 +1,4 @@
-// The rules of "Ownership" in docs/protocol.md, through two gateways.
+// The rules of "Ownership" in docs/design/protocol.md, through two gateways.
 
 #include "simulation/scripted_gateways.h"
 

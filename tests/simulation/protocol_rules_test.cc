@@ -1,4 +1,4 @@
-// Directed tests of the rules in docs/protocol.md whose removal random seeds do not detect.
+// Directed tests of the rules in docs/design/protocol.md whose removal random seeds do not detect.
 
 #include "client/block_register.h"
 #include "client/version_reserver.h"

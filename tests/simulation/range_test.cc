@@ -1,4 +1,4 @@
-// The rules of "Ranges" in docs/protocol.md, and read-ahead.
+// The rules of "Ranges" in docs/design/protocol.md, and read-ahead.
 
 #include <gmock/gmock.h>
 

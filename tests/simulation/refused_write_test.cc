@@ -1,4 +1,4 @@
-// A write that is refused as fenced never takes effect; see docs/takeover.md.
+// A write that is refused as fenced never takes effect; see docs/design/takeover.md.
 
 #include "simulation/scripted_takeover.h"
 

@@ -1,4 +1,4 @@
-// How an owner settles blocks; see docs/takeover.md.
+// How an owner settles blocks; see docs/design/takeover.md.
 
 #include "map/ballot.h"
 #include "simulation/scripted_takeover.h"

@@ -1,4 +1,4 @@
-// Runs a range of simulation seeds; see docs/simulation.md.
+// Runs a range of simulation seeds; see docs/development/simulation.md.
 
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -53,7 +53,7 @@ void report_failed_seed(Progress& progress, uint64_t seed, std::string_view mess
   std::fflush(stdout);
 }
 
-/// The symptom of the open bug journal/journal-7-write-timeout-in-burst.md.
+/// The symptom of the open bug journal/bugs/journal-7-write-timeout-in-burst.md.
 bool is_write_timeout(std::string_view failure) {
   return failure.contains("request failed: ") && failure.contains("is_write=true") &&
          failure.contains("io_timeout=");

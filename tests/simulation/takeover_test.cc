@@ -1,4 +1,4 @@
-// A takeover decides each write of the former writer once; see docs/takeover.md.
+// A takeover decides each write of the former writer once; see docs/design/takeover.md.
 
 #include "map/ballot.h"
 #include "protocol/resolution_messages.h"

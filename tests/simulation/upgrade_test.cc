@@ -1,4 +1,4 @@
-// A cluster whose map has an earlier format; see docs/upgrading.md.
+// A cluster whose map has an earlier format; see docs/operations/upgrading.md.
 
 #include "protocol/upgrade_messages.h"
 #include "simulation/map_recovery_fixture.h"

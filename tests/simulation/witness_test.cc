@@ -1,4 +1,4 @@
-// A synchronization needs one witness of each copy set; see docs/synchronization.md.
+// A synchronization needs one witness of each copy set; see docs/design/synchronization.md.
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-// Measures the disk engine by itself; see docs/disk-format.md for the commands.
+// Measures the disk engine by itself; see docs/reference/disk-format.md for the commands.
 
 #include <ctime>
 #include <filesystem>

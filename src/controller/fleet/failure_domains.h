@@ -8,8 +8,8 @@
 namespace evac {
 
 /// The groups of disks that can fail together: servers, racks, kinds, models and batches. It
-/// derives the copy limits and the suspicion of docs/placement.md from the disk records alone, so
-/// all controllers agree on them.
+/// derives the copy limits and the suspicion of docs/design/placement.md from the disk records
+/// alone, so all controllers agree on them.
 class FailureDomains {
  public:
   /// The indices of the groups that one disk belongs to.

@@ -5,7 +5,7 @@
 namespace evac {
 
 /// Sets `volume.extent_size_shift` for a new volume of `volume.size_bytes`: to `extent_blocks`, or
-/// else to the default of docs/volumes.md.
+/// else to the default of docs/guide/volumes.md.
 Result<void> choose_extent_size(const MapState& state, std::optional<uint32_t> extent_blocks,
                                 VolumeRecord& volume);
 

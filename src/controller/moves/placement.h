@@ -5,9 +5,9 @@
 
 namespace evac {
 
-/// What placement avoids, most important first; see docs/placement.md. Besides, two copies never
-/// share a server, a new member is writable and has the space, and a new set of a cluster with
-/// three racks spans at least two.
+/// What placement avoids, most important first; see docs/design/placement.md. Besides, two copies
+/// never share a server, a new member is writable and has the space, and a new set of a cluster
+/// with three racks spans at least two.
 enum class Constraint : uint8_t {
   unreachable_disk,
   drained_target,

@@ -5,7 +5,7 @@
 namespace evac {
 namespace {
 
-/// See docs/volumes.md.
+/// See docs/guide/volumes.md.
 constexpr uint32_t kDefaultStripeWidth = 16;
 constexpr uint32_t kDefaultStripeUnitBlocks = kMiB / kBlockSize;
 constexpr uint32_t kMaximumStripeWidth = 256;

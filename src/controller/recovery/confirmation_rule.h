@@ -15,7 +15,7 @@ struct ConfirmationTally {
 };
 
 /// True if the silent servers are too few to have acknowledged a write by themselves, or in a large
-/// cluster are unlikely to have; see docs/map-format.md.
+/// cluster are unlikely to have; see docs/reference/map-format.md.
 bool is_history_confirmed(const ConfirmationTally& tally);
 
 }  // namespace evac

@@ -6,7 +6,7 @@
 namespace evac {
 
 /// Orders the copies of records. A rolled-back map issues revisions again, so they order only the
-/// copies of one history; see docs/map-format.md.
+/// copies of one history; see docs/reference/map-format.md.
 class CopyRanking {
  public:
   struct Source {

@@ -7,7 +7,7 @@
 
 namespace evac {
 
-/// What the present disks hold of one extent. docs/map-format.md states the rules.
+/// What the present disks hold of one extent. docs/reference/map-format.md states the rules.
 class ExtentEvidence {
  public:
   /// `source_index` numbers the inventories.

@@ -8,7 +8,7 @@
 namespace evac {
 
 /// Compares the map with what the shards report about their disks, which shows whether it was lost
-/// or rolled back; see docs/map-recovery.md.
+/// or rolled back; see docs/operations/map-recovery.md.
 class RecoveryMonitor {
  public:
   /// A disk whose registration waits for a reconciliation.

@@ -10,7 +10,7 @@
 namespace evac {
 
 /// Finds the extents that cannot synchronize without offline disks, and the fewest servers that end
-/// their wait; see "Witnesses" in docs/synchronization.md.
+/// their wait; see "Witnesses" in docs/design/synchronization.md.
 class AwaitedDisks {
  public:
   /// `fleet` must outlive this object.

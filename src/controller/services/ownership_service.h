@@ -6,7 +6,7 @@
 namespace evac {
 
 /// Serves the requests of writer sessions: it commits the transitions of map/ownership.h, and
-/// decides when a writer or an owner counts as unreachable. See docs/takeover.md.
+/// decides when a writer or an owner counts as unreachable. See docs/design/takeover.md.
 class OwnershipService {
  public:
   OwnershipService(ControllerState& controller, RpcServer& server,

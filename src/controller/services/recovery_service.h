@@ -7,7 +7,7 @@ namespace evac {
 
 struct MapPlan;
 
-/// Backs up, restores and reconciles the map; see docs/map-recovery.md.
+/// Backs up, restores and reconciles the map; see docs/operations/map-recovery.md.
 class RecoveryService {
  public:
   RecoveryService(ControllerState& controller, RpcServer& server);

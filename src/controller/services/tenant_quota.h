@@ -3,7 +3,7 @@
 #include "map/map_state.h"
 #include "net/rpc/rpc_server.h"
 
-/// The quota of a provisioner; see docs/tenants.md. Other peers pass both checks.
+/// The quota of a provisioner; see docs/guide/tenants.md. Other peers pass both checks.
 namespace evac {
 
 /// Fails unless `peer` may give `volume`, which can be new, `size_bytes`.

@@ -6,7 +6,8 @@
 
 namespace evac {
 
-/// Holds a cluster of an earlier format until `evac upgrade finish`; see docs/upgrading.md.
+/// Holds a cluster of an earlier format until `evac upgrade finish`; see
+/// docs/operations/upgrading.md.
 class UpgradeService {
  public:
   UpgradeService(ControllerState& controller, RpcServer& server);

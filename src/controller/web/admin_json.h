@@ -6,7 +6,8 @@
 #include "protocol/admin_messages.h"
 #include "protocol/monitoring_messages.h"
 
-/// The JSON documents that the command line and the HTTP interface share; see docs/cli.md.
+/// The JSON documents that the command line and the HTTP interface share; see
+/// docs/reference/cli.md.
 namespace evac {
 
 using Json = nlohmann::ordered_json;

@@ -3,7 +3,7 @@
 #include "controller/web/admin_json.h"
 #include "controller/web/cluster_monitor.h"
 
-/// The JSON documents of the page; see docs/monitoring.md.
+/// The JSON documents of the page; see docs/operations/monitoring.md.
 namespace evac {
 
 Json build_overview(std::string_view controller_name, const ClusterSnapshot& snapshot);

@@ -14,7 +14,7 @@ HttpResponse make_error_response(boost::beast::http::status status, std::string_
 /// False if the role of `identity` permits no request.
 bool has_web_access(const std::optional<PeerIdentity>& identity);
 
-/// Authorizes and answers the HTTP requests; see docs/monitoring.md.
+/// Authorizes and answers the HTTP requests; see docs/operations/monitoring.md.
 class Router {
  public:
   Router(Network& network, const WebOptions& options, ClusterMonitor& monitor)

@@ -8,7 +8,7 @@ namespace evac {
 
 enum class DiskOperation : uint8_t { read, durable_write, volatile_write, flush };
 
-/// The service times of a DiskModel other than `none`; see docs/cli.md.
+/// The service times of a DiskModel other than `none`; see docs/reference/cli.md.
 class DiskTiming {
  public:
   explicit DiskTiming(DiskModel model);

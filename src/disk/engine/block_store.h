@@ -23,7 +23,7 @@ inline constexpr std::string_view kSalvagedKey = "scrub-salvaged";
 /// Likewise for a disk that came from another server, and so can be an outdated copy.
 inline constexpr std::string_view kRelocatedKey = "relocated";
 
-/// The versioned, checksummed block store of one disk; see docs/disk-format.md.
+/// The versioned, checksummed block store of one disk; see docs/reference/disk-format.md.
 ///
 /// Every method reports only durable state, and an extent that was never written reads as zeros at
 /// version 0. Destroying the store is equivalent to a crash. Tasks must not outlive the store.

@@ -26,8 +26,8 @@ class LayerTable {
 };
 
 /// The versions that a disk retains below the heads of its blocks; see "Layers" in
-/// docs/disk-format.md. BlockIo::write_block takes the layer from its Block. The other methods of
-/// BlockIo and BlockCatalog refer to the head.
+/// docs/reference/disk-format.md. BlockIo::write_block takes the layer from its Block. The other
+/// methods of BlockIo and BlockCatalog refer to the head.
 class LayerStore {
  public:
   virtual ~LayerStore() = default;

@@ -39,7 +39,7 @@ struct LogStatistics {
   bool has_late_ring = false;
 };
 
-/// One store's part in the write log of its server; see docs/write-log.md.
+/// One store's part in the write log of its server; see docs/design/write-log.md.
 class LogControl {
  public:
   virtual ~LogControl() = default;

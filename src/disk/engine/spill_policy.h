@@ -8,7 +8,8 @@
 namespace evac::store {
 
 /// Decides when a hard disk destages its logged blocks to the spill area, which takes one seek for
-/// all, and returns those blocks to their extents' zones in idle time. See docs/io-scheduling.md.
+/// all, and returns those blocks to their extents' zones in idle time. See
+/// docs/design/io-scheduling.md.
 class SpillPolicy {
  public:
   SpillPolicy(const Layout& layout, IoScheduler& scheduler, Metadata& metadata, BlockReader& reader,

@@ -3,8 +3,8 @@
 #include "base/result.h"
 #include "protocol/discovery_messages.h"
 
-/// Finds the devices that may be formatted; see docs/disks.md. Opens devices only for reading, and
-/// blocks the thread.
+/// Finds the devices that may be formatted; see docs/operations/disks.md. Opens devices only for
+/// reading, and blocks the thread.
 namespace evac {
 
 /// Examines `paths`, or all local drives if it is empty. Every doubt is a refusal.

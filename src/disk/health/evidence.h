@@ -3,7 +3,7 @@
 #include "disk/health/risk.h"
 
 /// The strength of each source of evidence in a HealthHistory, on a common scale: 0 is none and 1
-/// flags the disk. See docs/risk-score.md.
+/// flags the disk. See docs/reference/risk-score.md.
 namespace evac {
 
 /// Returns the evidence from the level and growth of kMediaCounters[`counter_index`] alone.

@@ -5,7 +5,7 @@
 
 #include "protocol/admin_messages.h"
 
-/// Risk scores from an operator's own health model; see docs/monitoring.md.
+/// Risk scores from an operator's own health model; see docs/operations/monitoring.md.
 namespace evac {
 
 /// Callers of parse_risk_scores refuse larger input.

@@ -6,7 +6,8 @@
 
 #include "map/health_sample.h"
 
-/// Telemetry of simulated disks, calibrated to Backblaze Drive Stats; see docs/risk-score.md.
+/// Telemetry of simulated disks, calibrated to Backblaze Drive Stats; see
+/// docs/reference/risk-score.md.
 namespace evac {
 
 /// Returns the telemetry of the simulated disk identified by `seed`. Apart from its `time` field,

@@ -52,8 +52,9 @@ struct EtcdMemberOptions {
   std::array<int, 3> etcd_version{};
 };
 
-/// Blocks until this member can start without endangering committed writes (see docs/etcd.md),
-/// then replaces the process with etcd, which keeps the process id. Returns only on failure.
+/// Blocks until this member can start without endangering committed writes (see
+/// docs/operations/etcd.md), then replaces the process with etcd, which keeps the process id.
+/// Returns only on failure.
 Error run_etcd_member(const EtcdMemberOptions& options);
 
 }  // namespace evac

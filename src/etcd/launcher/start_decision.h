@@ -61,7 +61,8 @@ enum class StartDecision : uint8_t {
 };
 
 /// Decides whether a member whose data may be old can vote. With at most one old or empty member,
-/// every quorum of started members includes one with all committed entries; see docs/etcd.md.
+/// every quorum of started members includes one with all committed entries; see
+/// docs/operations/etcd.md.
 StartDecision decide_start(const StartEvidence& evidence);
 
 /// Returns the token from which all members derive the id of a new cluster: that of the first by

@@ -5,7 +5,7 @@
 #include "client/volume_client.h"
 #include "protocol/client_messages.h"
 
-/// A volume as a block device of this host; see docs/mounting.md.
+/// A volume as a block device of this host; see docs/guide/mounting.md.
 namespace evac::nbd {
 
 inline constexpr const char* kAttachmentDirectory = "/run/evacstore/volumes";

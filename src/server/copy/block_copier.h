@@ -5,7 +5,7 @@
 
 namespace evac {
 
-/// Transfers the blocks that a synchronization has chosen; see docs/copy-path.md.
+/// Transfers the blocks that a synchronization has chosen; see docs/design/copy-path.md.
 /// The source reads one batch while this disk writes the previous ones.
 class BlockCopier {
  public:

@@ -4,7 +4,7 @@
 #include "server/copy/synchronization_context.h"
 
 /// A reversion replaces a version that was never saved with a lower one; see "Reversion" in
-/// docs/synchronization.md. The replica must then synchronize again, so a function that has
+/// docs/design/synchronization.md. The replica must then synchronize again, so a function that has
 /// reverted a block fails with ErrorCode::retry.
 namespace evac {
 

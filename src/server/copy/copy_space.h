@@ -15,7 +15,7 @@ struct CopySpace {
 };
 
 /// Reserves space of `space_class` for `missing_blocks`, and erases those from the list that do not
-/// fit and are not required; see "Full disks" in docs/synchronization.md.
+/// fit and are not required; see "Full disks" in docs/design/synchronization.md.
 Result<CopySpace> reserve_copy_space(const SynchronizationContext& context, const TableSet& tables,
                                      SpaceClass space_class,
                                      std::vector<MissingBlock>& missing_blocks);

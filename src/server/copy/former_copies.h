@@ -4,7 +4,7 @@
 #include "server/shard_state.h"
 
 /// A disk that was absent from a cutover with lost blocks can hold their last intact copies; see
-/// "Former holders" in docs/synchronization.md.
+/// "Former holders" in docs/design/synchronization.md.
 namespace evac {
 
 /// Adds the extent of `update`, of the map at `revision`, to `disk.former_copies` if the update

@@ -3,7 +3,8 @@
 #include "server/copy/copy_plan.h"
 #include "server/copy/synchronization_context.h"
 
-/// The blocks that no source has supplied; see "Unreadable blocks" in docs/synchronization.md.
+/// The blocks that no source has supplied; see "Unreadable blocks" in
+/// docs/design/synchronization.md.
 namespace evac {
 
 /// Fails with ErrorCode::corrupt unless the synchronization may complete with the local state of

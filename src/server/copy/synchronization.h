@@ -6,7 +6,7 @@
 
 namespace evac {
 
-/// One run of a SynchronizationJob, which orders the steps of docs/synchronization.md. It is
+/// One run of a SynchronizationJob, which orders the steps of docs/design/synchronization.md. It is
 /// cancelled when the replica's epoch changes.
 class Synchronization {
  public:

@@ -13,7 +13,7 @@ struct SynchronizationProgress {
 };
 
 /// Starts or joins the synchronization of `replica` at its present epoch, and waits until it ends
-/// or `deadline` passes. See docs/synchronization.md.
+/// or `deadline` passes. See docs/design/synchronization.md.
 Task<Result<SynchronizationProgress>> synchronize_replica(
     ShardState& shard, HostedDisk& disk, std::shared_ptr<Replica> replica, IoPriority priority,
     DiskId preferred_source, TimePoint deadline, bool keeps_reserve = false);

@@ -6,7 +6,7 @@
 namespace evac {
 
 /// Asks the members of an extent for their version tables, which fences them; see "Witnesses" in
-/// docs/synchronization.md.
+/// docs/design/synchronization.md.
 class TableCollector {
  public:
   /// `context` must outlive this object. Unless `waits_for_stragglers`, sufficient responses wait

@@ -4,7 +4,7 @@
 #include "map/record_copies.h"
 
 /// Disks of format 1 cannot store a position in the map's history, so release 0.3 kept one in the
-/// state directory; see docs/map-format.md.
+/// state directory; see docs/reference/map-format.md.
 namespace evac {
 
 /// Returns the stored position in the map of `cluster_id`, or the zero position.

@@ -2,7 +2,8 @@
 
 #include "server/shard_state.h"
 
-/// The promises with which a replica takes part in ballots; see "Ballots" in docs/protocol.md.
+/// The promises with which a replica takes part in ballots; see "Ballots" in
+/// docs/design/protocol.md.
 namespace evac {
 
 /// Returns the ballot up to which `replica` gives no new promise for a block.

@@ -3,7 +3,7 @@
 #include "server/hosted_disk.h"
 
 /// No timeout tells a passing fault from damage, so only an operator gives up a block that can be
-/// the last intact copy; see "Unreadable blocks" in docs/synchronization.md.
+/// the last intact copy; see "Unreadable blocks" in docs/design/synchronization.md.
 namespace evac {
 
 /// True if `store` has bytes for `block` of `replica`, and no operator has given them up.

@@ -8,7 +8,7 @@ namespace evac {
 
 /// The blocks that the clients of a shard have announced to read, within a fixed memory budget. A
 /// block is served only while the store's index has its version, so no write has to invalidate it.
-/// Copies, scrubbing and fsck read the store directly. See docs/large-requests.md.
+/// Copies, scrubbing and fsck read the store directly. See docs/design/large-requests.md.
 class ReadAheadCache {
  public:
   explicit ReadAheadCache(const ShardState& shard) : shard_(shard) {}

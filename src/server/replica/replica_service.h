@@ -10,8 +10,8 @@
 
 namespace evac {
 
-/// Serves the requests to a shard's replicas; see "Replicas" in docs/protocol.md. It handles those
-/// of operators itself.
+/// Serves the requests to a shard's replicas; see "Replicas" in docs/design/protocol.md. It handles
+/// those of operators itself.
 class ReplicaService {
  public:
   ReplicaService(ShardState& shard, RpcServer& server);

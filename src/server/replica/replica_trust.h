@@ -6,7 +6,7 @@
 
 namespace evac {
 
-/// What a replica can prove about its own contents; see "Trust" in docs/synchronization.md.
+/// What a replica can prove about its own contents; see "Trust" in docs/design/synchronization.md.
 enum class TrustState : uint8_t {
   /// It can have lost versions that it once reported.
   unverified,

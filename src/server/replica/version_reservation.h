@@ -8,7 +8,7 @@
 namespace evac {
 
 /// The highest version that a replica of a shared volume has granted or offered at one epoch. It
-/// exists only in memory; see docs/shared-volumes.md.
+/// exists only in memory; see docs/design/shared-volumes.md.
 class VersionReservation {
  public:
   Epoch get_epoch() const { return epoch_; }

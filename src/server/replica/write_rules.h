@@ -7,7 +7,8 @@ namespace evac {
 /// Returns the highest version that the replica refuses from a client.
 Version get_write_fence(const HostedDisk& disk, const Replica& replica);
 
-/// The reasons, other than its epoch, for which a replica refuses a write; see docs/protocol.md.
+/// The reasons, other than its epoch, for which a replica refuses a write; see
+/// docs/design/protocol.md.
 struct WriteRules {
   Result<void> check_admission() const;
   /// Also applies after the write, because a newer writer that read the block meanwhile has not

@@ -5,7 +5,7 @@
 #include "server/shard_view.h"
 
 /// A peer with a `client` certificate is not trusted to state its generation, so the map has to
-/// confirm it; see "Replicas" in docs/protocol.md.
+/// confirm it; see "Replicas" in docs/design/protocol.md.
 namespace evac {
 
 bool is_untrusted_writer(const RpcPeer& peer);

@@ -4,8 +4,8 @@
 
 #include "client/changed_ranges.h"
 
-/// The qcow2 files of backups: version 3, with one cluster for each block. See docs/backup.md, and
-/// docs/interop/qcow2.rst in the source of qemu.
+/// The qcow2 files of backups: version 3, with one cluster for each block. See
+/// docs/guide/backup.md, and docs/interop/qcow2.rst in the source of qemu.
 namespace evac {
 
 /// What a qcow2 file holds, apart from its data.

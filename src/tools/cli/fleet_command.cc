@@ -1,9 +1,9 @@
 #include <map>
 
-#include "config/fleet/etcd_placement.h"
-#include "config/fleet/fleet_preparation.h"
-#include "config/roles/role_config.h"
 #include "config/text_file.h"
+#include "fleet/etcd_placement.h"
+#include "fleet/fleet_preparation.h"
+#include "roles/role_config.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 

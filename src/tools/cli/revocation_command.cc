@@ -3,7 +3,7 @@
 #include <map>
 
 #include "config/credentials.h"
-#include "config/fleet/fleet_preparation.h"
+#include "fleet/fleet_preparation.h"
 #include "protocol/access.h"
 #include "protocol/certificate_messages.h"
 #include "tools/cli/certificate_lifecycle.h"

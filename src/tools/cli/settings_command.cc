@@ -1,4 +1,4 @@
-#include "config/roles/role_config.h"
+#include "roles/role_config.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"

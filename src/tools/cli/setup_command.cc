@@ -5,10 +5,10 @@
 
 #include <thread>
 
-#include "config/fleet/machine_setup.h"
-#include "config/roles/role_config.h"
 #include "config/text_file.h"
 #include "disk/health/device_discovery.h"
+#include "fleet/machine_setup.h"
+#include "roles/role_config.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/disk_addition.h"
 

@@ -6,7 +6,7 @@
 
 namespace evac::bench {
 
-/// The JSON document that docs/bench.md describes.
+/// The JSON document that docs/reference/bench.md describes.
 std::string format_report_json(const Report& report);
 /// Reads that document, except for the CPU times.
 Result<Report> load_report(const std::filesystem::path& path);

@@ -19,7 +19,7 @@ struct OffsetRange {
 /// By volume name.
 using VolumeRanges = std::map<std::string, std::vector<OffsetRange>>;
 
-/// Reads the file of `--ranges`; see docs/bench.md.
+/// Reads the file of `--ranges`; see docs/reference/bench.md.
 Result<VolumeRanges> load_ranges(const std::filesystem::path& path);
 
 /// Numbers the request-sized units of a volume that a workload accesses.

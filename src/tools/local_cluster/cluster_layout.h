@@ -29,7 +29,7 @@ struct LocalProcess {
   std::string url;
 };
 
-/// The files, processes and ports of a local cluster; see docs/cli.md.
+/// The files, processes and ports of a local cluster; see docs/reference/cli.md.
 class ClusterLayout {
  public:
   /// Validates `options`. Changes no file.

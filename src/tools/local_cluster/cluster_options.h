@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "config/roles/role_config.h"
+#include "roles/role_config.h"
 
 namespace evac {
 

@@ -1,4 +1,4 @@
-"""qemu must continue after a power loss of its gateway's machine (docs/mounting.md).
+"""qemu must continue after a power loss of its gateway's machine (docs/guide/mounting.md).
 
 qemu runs in its own network namespace, with the rule `ct state invalid drop` that firewalld, ufw
 and kube-proxy install. --control omits the rule.

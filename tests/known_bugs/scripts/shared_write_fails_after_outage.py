@@ -1,8 +1,8 @@
 """A gateway waits out an outage, so a write to a shared volume must not fail with EIO.
 
 One gateway is cut off for 75 s during a write to a hole, while another trims other blocks of the
-extent. docs/version-floor.md states this limit. --control omits the trim. --overwrite writes to a
-block that has data, which must succeed.
+extent. docs/design/version-floor.md states this limit. --control omits the trim. --overwrite writes
+to a block that has data, which must succeed.
 """
 
 import sys

@@ -136,7 +136,8 @@ class Cluster:
 
 
 def encode_value(*values):
-    """Encodes as in docs/wire-format.md: a list is a vector, a tuple a structure, bytes are raw."""
+    """Encodes as in docs/reference/wire-format.md: a list is a vector, a tuple a structure, bytes
+    are raw."""
     output = bytearray()
     for value in values:
         if isinstance(value, int):

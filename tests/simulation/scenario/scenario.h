@@ -19,7 +19,8 @@ struct ScenarioResult {
 };
 
 /// Runs the cluster, clients, operator and faults of `seed`, and all checks; see
-/// docs/simulation.md. Without `keeps_long_requests`, no long request follows the faults.
+/// docs/development/simulation.md. Without `keeps_long_requests`, no long request follows the
+/// faults.
 ScenarioResult run_scenario(uint64_t seed, bool keeps_long_requests = true);
 
 }  // namespace evac::simulation

@@ -6,7 +6,7 @@
 namespace evac::simulation {
 
 /// Creates, reads and deletes the snapshots of the workload's ordinary volumes, and checks their
-/// contents; see "Snapshots" in docs/simulation.md.
+/// contents; see "Snapshots" in docs/development/simulation.md.
 class SnapshotWorkload {
  public:
   SnapshotWorkload(Simulator& simulator, const ScenarioPlan& plan, const MapState& map,

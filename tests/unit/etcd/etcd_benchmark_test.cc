@@ -2,8 +2,8 @@
 
 #include "etcd_cluster.h"
 
-/// Prints the figures of docs/etcd.md. Disabled, because speed is not a test criterion; run it with
-/// `etcd_test --gtest_also_run_disabled_tests --gtest_filter='*Benchmark*'`.
+/// Prints the figures of docs/operations/etcd.md. Disabled, because speed is not a test criterion;
+/// run it with `etcd_test --gtest_also_run_disabled_tests --gtest_filter='*Benchmark*'`.
 namespace evac::etcd_benchmark_test {
 namespace {
 

@@ -1,4 +1,4 @@
-// The rules by which a read may return a version; see "Read" in docs/protocol.md.
+// The rules by which a read may return a version; see "Read" in docs/design/protocol.md.
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "config/roles/added_disks.h"
+#include "roles/added_disks.h"
 
 #include "support/temporary_directory.h"
 

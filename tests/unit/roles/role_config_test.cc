@@ -1,4 +1,4 @@
-#include "config/roles/role_config.h"
+#include "roles/role_config.h"
 
 #include <gmock/gmock.h>
 

@@ -7,7 +7,7 @@
 namespace evac::store {
 
 /// The write-back layer of one store, in front of its BlockWriter and BlockReader; see
-/// docs/write-log.md. The index and the journal never have a block that is only logged.
+/// docs/design/write-log.md. The index and the journal never have a block that is only logged.
 ///
 /// A replay is write-if-newer. So an operation that can lower a version or hide a lower one waits
 /// behind a barrier, until no frame that it concerns can be replayed.

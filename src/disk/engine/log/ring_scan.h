@@ -27,8 +27,8 @@ struct RingContents {
   std::vector<bool> has_valid_header;
 };
 
-/// Reads the ring of `layout`, and applies the recovery rules of docs/write-log.md. Fails with
-/// ErrorCode::unavailable if the whole device fails its reads.
+/// Reads the ring of `layout`, and applies the recovery rules of docs/design/write-log.md. Fails
+/// with ErrorCode::unavailable if the whole device fails its reads.
 Task<Result<RingContents>> scan_ring(const Layout& layout, IoScheduler& scheduler);
 
 }  // namespace evac::store

@@ -97,8 +97,8 @@ using RingList = std::vector<std::shared_ptr<RingHandle>>;
 
 }  // namespace store
 
-/// The rings of one server, and the schedule by which its disks use them; see docs/write-log.md.
-/// Thread-safe. It must outlive the stores.
+/// The rings of one server, and the schedule by which its disks use them; see
+/// docs/design/write-log.md. Thread-safe. It must outlive the stores.
 class WriteLog {
  public:
   explicit WriteLog(WriteLogOptions options) : options_(std::move(options)) {}

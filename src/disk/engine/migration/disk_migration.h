@@ -2,7 +2,7 @@
 
 #include "disk/engine/layout.h"
 
-/// The conversion of disks of formats 1 to 3; see "Migration" in docs/disk-format.md.
+/// The conversion of disks of formats 1 to 3; see "Migration" in docs/reference/disk-format.md.
 namespace evac::store {
 
 struct OldDiskReport {
