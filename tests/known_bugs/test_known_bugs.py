@@ -73,7 +73,7 @@ def test_bug_is_fixed(bug, tmp_path):
         raise BugShown(result_lines[-1])
 
 
-def test_readme_links_the_script_of_each_open_bug():
-    readme = (REPOSITORY_ROOT / "README.md").read_text()
-    linked_scripts = set(re.findall(r"known_bugs/scripts/(\w+\.py)", readme))
+def test_known_issues_link_the_script_of_each_open_bug():
+    known_issues = (REPOSITORY_ROOT / "docs/known-issues.md").read_text()
+    linked_scripts = set(re.findall(r"known_bugs/scripts/(\w+\.py)", known_issues))
     assert linked_scripts == {bug[1] for bug in OPEN_BUGS}
