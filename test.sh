@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: ./test.sh [STEP...]
 # Installs the missing Debian packages, builds, and runs the steps:
-#   lint         clang-format, component dependencies, flake8, mypy, shellcheck and eslint
+#   lint         clang-format, component dependencies, links, flake8, mypy, shellcheck and eslint
 #   unit         the C++ unit tests and the deterministic simulation
 #   spec         the Spin model of the protocol
 #   smoke        black-box tests of the main paths, with real processes
@@ -59,7 +59,7 @@ run_sanitizer() {
   EVAC_BINARY=build-$1/bin/evac run_pytest tests/integration/test_cli_lifecycle.py
 }
 
-step_lint() { tools/lint.sh format includes python shell javascript planted_bugs; }
+step_lint() { tools/lint.sh format includes links python shell javascript planted_bugs; }
 step_unit() { run_ctest release build; }
 step_smoke() { run_pytest tests/integration/test_{cli_lifecycle,drain,nbd}.py; }
 step_integration() {

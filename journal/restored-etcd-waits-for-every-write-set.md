@@ -10,7 +10,7 @@ imaged, and the other three overwrite a volume. After a restore of the image, th
 | A minority (0.3) | 301 servers without a later change | Serves |
 | No absent server | Servers added since the image | Waits for an operator |
 | Two absent servers | The same | Usually waits |
-| Two, or one rack | The same, if [no write set lies in one rack](full-cluster-moves-extents-into-one-rack.md) | Usually waits |
+| Two, or one rack | The same, if [no write set lies in one rack](bugs/full-cluster-moves-extents-into-one-rack.md) | Usually waits |
 | **Two, or one rack and 2%** | Below 50 servers the same; at 600, also 568 servers without a later change | Serves, even without a rack |
 
 The figures are computed, for 20 servers in a rack. The majority stays as a lower bound, so the rule never accepts what 0.3 refused.

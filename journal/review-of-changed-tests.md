@@ -90,7 +90,7 @@ By a developer (a model) of drains.
 | Check | Now |
 |---|---|
 | `assert_three_copies` | A second status must show three copies again, without a retry. It comes from the controller that reported `ok`, since another can be a heartbeat behind. Every running controller must reach three copies after `fsck`; one sufficed before. |
-| `repeat_growth` | No sleep. It had hidden [a bug](reconcile-returns-before-confirmation.md). |
+| `repeat_growth` | No sleep. It had hidden [a bug](bugs/reconcile-returns-before-confirmation.md). |
 
 ## Restored with the write log
 

@@ -19,7 +19,7 @@ commit 5dd44c1, and ran the runbook's commands on a local cluster; the last tabl
 | Extent of the evidence | L99 to L101 |
 | The document was corrected from the code | C1 `min_copies`; C2 lost blocks in `health`; C3 too few servers; C4 full cluster; C18 paths |
 | The general statement now names the exception | C6 racks; C7 two offline copies; C9 losses of a recovery; C10 etcd members; C11 TLS; C12 I/O path; C15 release; C16 p99 in a drain |
-| The product was corrected | C17 [package removal](package-removal-leaves-attachments.md) |
+| The product was corrected | C17 [package removal](bugs/package-removal-leaves-attachments.md) |
 
 | Item | On commit 5dd44c1 |
 |---|---|

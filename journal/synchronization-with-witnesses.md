@@ -11,7 +11,7 @@ or all three. Two ordinary faults stopped extents whose acknowledged data was in
 | A disk dies while another server is in maintenance | [No repair and no reads](bugs/evacuation-6-second-loss-beside-offline-server.md) |
 
 A copy could also make a fenced write visible, as its second holder. So a synchronization ran ballots, unverified members gave promises,
-and a sole survivor stored a mark ([the bugs](union-rule-after-takeover.md)).
+and a sole survivor stored a mark ([the bugs](bugs/union-rule-after-takeover.md)).
 
 ## Options
 

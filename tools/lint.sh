@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: tools/lint.sh [format|includes|python|shell|javascript|planted_bugs|tidy|standalone]...
+# Usage: tools/lint.sh [format|includes|links|python|shell|javascript|planted_bugs|tidy|standalone]...
 # Runs the named linters, or all of them. `tidy` needs build/compile_commands.json.
 # shellcheck disable=SC2317 # The linters are called by name.
 set -uo pipefail
@@ -17,6 +17,8 @@ lint_format() {
 }
 
 lint_includes() { /usr/bin/python3 tools/check_includes.py; }
+
+lint_links() { /usr/bin/python3 tools/check_links.py; }
 
 # mypy checks each directory alone, because scripts in different ones may have the same name.
 lint_python() {
@@ -41,7 +43,7 @@ lint_standalone() { tools/check_standalone.py; }
 
 lint_planted_bugs() { tests/simulation/check_planted_bugs.py --patterns-only; }
 
-(($# > 0)) || set -- format includes python shell javascript planted_bugs tidy standalone
+(($# > 0)) || set -- format includes links python shell javascript planted_bugs tidy standalone
 status=0
 for linter in "$@"; do
   if ! declare -F "lint_$linter" >/dev/null; then

@@ -17,4 +17,4 @@ follows a timed-out write of its block counts from its own start. A read checks 
 
 **What remained.** A step that succeeded, such as the base read of a partial write, gave the next step a new timeout.
 A fixed deadline for a whole request was rejected by reasoning, because a large trim would fail on a healthy cluster. One that
-[restarts while the request advances](../client-request-deadline.md) has since been added.
+[restarts while the request advances](client-request-deadline.md) has since been added.

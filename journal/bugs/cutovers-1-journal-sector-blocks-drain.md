@@ -1,6 +1,6 @@
 # A bad sector in a journal blocked a drain
 
-**Found by** an independent tester (a model) of cutovers. It is a regression of the [journal's read-back](../journal-read-back.md).
+**Found by** an independent tester (a model) of cutovers. It is a regression of the [journal's read-back](journal-read-back.md).
 
 **Symptom.** The only target of a drain had one bad sector in its journal, and every attempt of the move stalled it again.
 

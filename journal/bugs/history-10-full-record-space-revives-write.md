@@ -7,6 +7,6 @@
   neither saved nor visible, so the rule needs no evidence of a former membership.
 - **Rejected on paper.** Counting such a replica as salvaged: a power loss would stop every extent without stored entries.
 - **Left.** If a second member restarts at the same time, there is no read floor. The union rule then cannot tell this
-  version from one that a read has returned, and copies it. That was [fixed later](../union-rule-after-takeover.md).
+  version from one that a read has returned, and copies it. That was [fixed later](union-rule-after-takeover.md).
 - **Test.** `TakeoverTest.RestartedMemberThatCanHaveRejoinedKeepsNoFencedWriteOfItsOwn` fails without the fix.
 - **Cost.** A second synchronization of such an extent; not measured. It needs format 3, and changes no format.

@@ -1,6 +1,6 @@
 # A rollback to a membership from before the upgrade revived a discarded write
 
-**Found by** a developer (a model), as the remainder of [an earlier fix](../union-rule-after-takeover.md). A scripted simulation then
+**Found by** a developer (a model), as the remainder of [an earlier fix](union-rule-after-takeover.md). A scripted simulation then
 showed it; it was not run on real processes.
 
 **How it showed.** A disk left an extent and rejoined it in format 2. After `evac upgrade finish`, it was rolled back to its former

@@ -25,7 +25,7 @@ of map recovery failed; there the operator has already decided, so the wait does
 
 **The union rule uses a ballot** if it does without a member of `current`, because a `failed` disk can return too.
 `union_copy_needs_ballot` is the counterexample in Spin. A sole survivor has no majority and still copies, which was
-[made safe later](../union-rule-after-takeover.md).
+[made safe later](union-rule-after-takeover.md).
 
 **Tests.** `SynchronizationTest.KeepsVisibleWriteAcrossRollbackBesideOutage` and
 `TakeoverTest.ReadSurvivesTheReturnOfAFailedMemberWithAnUndecidedBallot` fail without them.

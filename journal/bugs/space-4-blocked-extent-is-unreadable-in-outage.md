@@ -14,6 +14,6 @@ substitute hold them.
 |---|---|
 | Count the substitute as a holder | The version can be unacknowledged, and a later read of the other two members would then return the older one |
 | Store the version without data on the full member | A lost block is charged like a data block; a record without a charge needs a new state in the engine, the read and the synchronization |
-| Keep space for the return of a member | That of [the outage itself](../full-cluster-outage.md) |
+| Keep space for the return of a member | That of [the outage itself](full-cluster-outage.md) |
 
 **Test.** `EvictedSubstituteTest.MissedBlocksAreReadableWhileAnotherMemberIsDown` expects the failure.

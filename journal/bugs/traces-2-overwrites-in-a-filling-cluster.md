@@ -19,4 +19,4 @@ Rejected on paper: admitting those writes to the repair reserve, which refused n
 that a client cannot reach, and the write then waits.
 
 **Left.** An overwrite needs space for its third copy while a member is down, or has missed more than its reserve holds. With six full disks
-of 64 MiB and one server killed, the 95th overwrite failed, when its substitute had used its reserve; see [full-cluster-outage](../full-cluster-outage.md).
+of 64 MiB and one server killed, the 95th overwrite failed, when its substitute had used its reserve; see [full-cluster-outage](full-cluster-outage.md).

@@ -4,7 +4,7 @@
 
 **Symptom.** `evac_volume_failures_total` omitted writes that got `EPERM`.
 
-**Cause.** The gateway now [acquires the writer](bugs/fencing-6-write-before-disconnect.md) before the write, which was the
+**Cause.** The gateway now [acquires the writer](fencing-6-write-before-disconnect.md) before the write, which was the
 only measured step.
 
 **Fix.** A failed acquisition counts as a failed write.

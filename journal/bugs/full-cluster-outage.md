@@ -1,6 +1,6 @@
 # Overwrites fail or wait in a full cluster while a server is down (open)
 
-**Found by** a developer (a model), after the fix of [traces-2](bugs/traces-2-overwrites-in-a-filling-cluster.md).
+**Found by** a developer (a model), after the fix of [traces-2](traces-2-overwrites-in-a-filling-cluster.md).
 
 **Symptom.** Six disks of 64 MiB were full, and one server was killed. In two runs, 342 overwrites succeeded, 10 got `ENOSPC`, and the next
 had no reply after 40 s. It succeeded when the server returned. In a run with the library, all 1,792 blocks stayed readable.
@@ -19,7 +19,7 @@ had no reply after 40 s. It succeeded when the server returned. In a run with th
 | Acknowledge two copies | Breaks the first promise |
 | Return `ENOSPC` instead of waiting | A restart of one server then fails the writes of file systems that would have survived it |
 | Wait instead of returning `ENOSPC` | Turns the error into the hang |
-| Keep the largest server's data free on the others | Removes the cause, and that of [operator-6](bugs/operator-6-reserved-volume-in-outage.md). It costs a sixth of this cluster's capacity, and needs a limit for each disk from the controllers, where each disk now decides alone. Below 18 servers, less than the promised 85% of a disk would be usable. |
+| Keep the largest server's data free on the others | Removes the cause, and that of [operator-6](operator-6-reserved-volume-in-outage.md). It costs a sixth of this cluster's capacity, and needs a limit for each disk from the controllers, where each disk now decides alone. Below 18 servers, less than the promised 85% of a disk would be usable. |
 
 With a reserve of 2.5%, the space is missing below about 35 servers (calculated).
 

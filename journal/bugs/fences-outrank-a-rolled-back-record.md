@@ -1,9 +1,9 @@
 # A fence outranks the record of a rolled-back map
 
-**Problem.** A [missed fence was dropped](bugs/rebuild-3-missed-fence-after-rollback.md) if a rolled-back map had rewritten the volume's record at a higher revision.
+**Problem.** A [missed fence was dropped](rebuild-3-missed-fence-after-rollback.md) if a rolled-back map had rewritten the volume's record at a higher revision.
 A copy with a lower revision could not be told from an outdated one whose fence had been lifted.
 
-**Wrong guess.** The [stricter confirmation](restored-etcd-waits-for-every-write-set.md) was expected to end this too. It does not: the fence of a small volume can be
+**Wrong guess.** The [stricter confirmation](../restored-etcd-waits-for-every-write-set.md) was expected to end this too. It does not: the fence of a small volume can be
 on only two servers, and two may be absent.
 
 | Option | Verdict |

@@ -1,6 +1,6 @@
 # A move did not read the journal of its targets back
 
-**Found by** the developers (models), as a lead of [media-1](bugs/media-1-cutover-before-read-back.md). It is shown only in simulation.
+**Found by** the developers (models), as a lead of [media-1](media-1-cutover-before-read-back.md). It is shown only in simulation.
 
 **Symptom.** Three targets stored their blocks but lost their journal writes, and the cutover freed the sources. If they restarted before
 the scrubber read their journals, they were salvaged or, by reasoning, rolled back.
@@ -20,5 +20,5 @@ two halves (not measured). In `OvertakingTest` at 40 MB/s, five simulated runs o
 **Earlier attempts** read the pages of each transition separately: before the blocks, concurrently with them, and in requests of
 2 MiB. Each gave a median of 19 too, and was dropped for that reason alone.
 
-**Not covered**, by reading: a [former holder](../docs/design/synchronization.md#former-holders) frees its copy once a member has read the restored block,
+**Not covered**, by reading: a [former holder](../../docs/design/synchronization.md#former-holders) frees its copy once a member has read the restored block,
 without a read of that member's journal. The slots then survive a restart only through a salvage, if all members have lost those writes.

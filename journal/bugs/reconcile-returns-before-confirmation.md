@@ -1,6 +1,6 @@
 # `map reconcile` returned before the cluster served
 
-**Found by** a developer (a model) who removed the sleep that [lineage-3](bugs/lineage-3-image-of-a-stopped-cluster.md) had added to the set-up `repeat_growth`.
+**Found by** a developer (a model) who removed the sleep that [lineage-3](lineage-3-image-of-a-stopped-cluster.md) had added to the set-up `repeat_growth`.
 
 **Symptom** (simulated). After a rebuild from half of the servers, the command returned before any volume could be opened or changed.
 

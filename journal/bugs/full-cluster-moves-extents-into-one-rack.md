@@ -17,7 +17,7 @@ repair, and a new or reserved volume. The write gets `ENOSPC`.
 | Check only in `ReplicaReplacer::choose_set_with_space` | Too narrow. If a target in a second rack fills up during the copy, the leader chooses again, and a reservation takes the same racks. |
 | Never lower the number of racks for space | It refuses writes while two racks have room, although two racks survive the loss of one. |
 | Forbid one rack in every cluster of two | The outage of either rack would stop all writes. With two racks, only a lack of space is ruled out as the reason. |
-| Let a repair of a last copy end in one rack | It gains copies if all other racks have exhausted even their repair reserve. Rejected, because the [confirmation of the map](restored-etcd-waits-for-every-write-set.md) relies on write sets that span two racks. |
+| Let a repair of a last copy end in one rack | It gains copies if all other racks have exhausted even their repair reserve. Rejected, because the [confirmation of the map](../restored-etcd-waits-for-every-write-set.md) relies on write sets that span two racks. |
 
 **Tests.** `PlacementTest.FullMembersAreNotAllReplacedInOneRack` and the three tests after it.
 

@@ -1,7 +1,7 @@
 # A destination's reconnection fenced nothing
 
 **Symptom.** Seed 250 of 90164d3d reported `block_index=0 changed under its session`. The three connections of the trace had one token, so the
-first guess was an error of the monitor. It was right: [a connection with a token fences all earlier ones](../docs/guide/nbd.md#abandoned-requests), and this one did not.
+first guess was an error of the monitor. It was right: [a connection with a token fences all earlier ones](../../docs/guide/nbd.md#abandoned-requests), and this one did not.
 
 **Cause.** Before its first write, the destination of a live migration opens as a standby, which committed nothing. A guest sent that write, and reconnected as a standby
 through another gateway. It read the old value there, and the abandoned write then claimed the volume and took effect. No acknowledged write was lost, because a later write of the

@@ -5,7 +5,7 @@ reproduced by scripted simulations, and none on real processes.
 
 | Faults | Wrong answer | Cause | Fix |
 |---|---|---|---|
-| A rejoined disk is salvaged, a second has failed, and the third restarts | A discarded write returned | An unverified member disproves no salvaged version | The synchronization waits, unless the third disk proves its [continuity](bugs/copies-3-restart-beside-dead-server.md) |
+| A rejoined disk is salvaged, a second has failed, and the third restarts | A discarded write returned | An unverified member disproves no salvaged version | The synchronization waits, unless the third disk proves its [continuity](copies-3-restart-beside-dead-server.md) |
 | A disk with a full record space is rolled back to a former membership, and a second restarts | The same | Only the stored entry revealed a former membership | A join records a map revision, which the disk compares with that of its journal |
 | Two failed disks return, the later one with an undecided ballot | A read returned an unacknowledged write, and a later one older data | The sole survivor's copy, made without a ballot, formed a majority with the first disk | The survivor stores a mark, and stays unverified until a cutover, a ballot, or the answers of all three |
 | A salvage beside a failed disk, in a transition | A discarded write returned | A ballot asked for the versions again, and took the disproved one | Ballots ignore it too |
@@ -22,7 +22,7 @@ Rejected on paper:
 **Tests.** `discarded_write_test.cc` and `BlockedMoveTest.ServesNoZerosAfterSourcesFailAndTargetsAreRolledBack`. The rules
 are not in the Spin model.
 
-**Left.** A join from before `evac upgrade finish` has no revision. That was [fixed later](bugs/history-11-rejoin-before-upgrade.md).
+**Left.** A join from before `evac upgrade finish` has no revision. That was [fixed later](history-11-rejoin-before-upgrade.md).
 
 **Cost.** After a power loss in the first case, and in the last case, the extent waits for a failed disk or for
 `evac disk accept-salvage`. In the third, every block of a former owner in the extent is rewritten once; not measured. Two tagged

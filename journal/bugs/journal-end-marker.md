@@ -1,6 +1,6 @@
 # Writes reverted if both copies of the last journal page were destroyed
 
-- **Found by** the developers (models), while they fixed [journal-11](bugs/journal-11-damaged-write-reverts.md).
+- **Found by** the developers (models), while they fixed [journal-11](journal-11-damaged-write-reverts.md).
 - **Symptom.** The disk opened without an error, and the writes of its last commit read as their previous versions.
   With that damage on every remaining disk, acknowledged writes were lost.
 - **Cause.** Recovery took the absence of a valid page as the end of the journal.

@@ -5,7 +5,7 @@
 - **Cause.** Each step of a request had its own timeout. Offers, lookups, hole queries and the wait for a permit had none.
 - **Fix.** `RequestDeadlines` cancels a request at 1.05 to 1.1 times `io_timeout`, which lets a step report its own cause first.
   Commands to the controllers have the same bound. Gateways are unchanged.
-- **Why not a fixed time.** A large trim, or a deep queue on a slow link, would fail on a [healthy cluster](bugs/client-5-timeout-status-and-bound.md).
+- **Why not a fixed time.** A large trim, or a deep queue on a slow link, would fail on a [healthy cluster](client-5-timeout-status-and-bound.md).
   The time therefore restarts when a later part of a large request starts, and when the request or an earlier one advances while
   the client has a queue. A polled client must survive the time between its polls, so a pause counts for at most a quarter.
 - **Not cancelled.** Taking the ownership continues, because a cancelled comparison of earlier reads would refuse all later writes.

@@ -1,0 +1,435 @@
+# Bug records
+
+Each record has a bug's symptom, cause, fix and test. A file name starts with the label under which the bug was reported.
+[Known issues](../../docs/known-issues.md) lists the open ones, and the [journal](../README.md) the design decisions.
+
+## Replication and synchronization
+
+- [A cached base undid zeros after an accepted loss](client-8-cached-base-after-loss.md)
+- [A closed connection's first write replaced a later write](fencing-1-abandoned-first-write.md)
+- [A corrupt copy that read-ahead found waited for the scrubber](replication-4-prefetched-corrupt-block.md)
+- [A corrupt unacknowledged write was never repaired, and erased the last intact copy](engine-5-corrupt-unacknowledged-copy.md)
+- [A former holder freed its copy before any member had read its journal back](former-holder-journal-read-back.md)
+- [A partial write brought back the contents of an accepted loss](history-10-failed-write-revives-lost-data.md)
+- [A partial write reverted bytes that a read had returned](journal-3-partial-write-undoes-read.md)
+- [A record of a refusal excused a rolled-back disk from an acknowledged write](durability-1-refusal-record-excuses-rollback.md)
+- [A refused write survives on a salvaged disk](seed-9104467-refused-write-survives-on-salvaged-disk.md)
+- [A rejoining disk revived a discarded write](history-4-rejoined-disk.md)
+- [A restart beside a dead server stopped their extents](copies-3-restart-beside-dead-server.md)
+- [A restart just after a cutover, beside a dead server, stopped the extent](cutovers-3-restart-after-cutover.md)
+- [A restarted member reverted its copy of an acknowledged write](seed-32713-acknowledged-copy-is-reverted.md)
+- [A rollback to a former membership revived a discarded write if the record space was full](history-10-full-record-space-revives-write.md)
+- [A salvage revived a discarded write](history-9-salvage-revives-discarded-write.md)
+- [A second restart beside a stopped server blocked their common extents](restarts-1-second-restart-loses-continuity.md)
+- [A server that restarted without a path to its peers left its extents at two copies](audit-4-firewalled-restart.md)
+- [A value that a read returned disappears after two faults](journal-16-read-value-disappears.md)
+- [A value that reads had returned disappeared after one rollback](durability-6-read-value-disappears.md)
+- [A write that reused a version was acknowledged and dropped](journal-30-equal-version-other-bytes.md)
+- [An old clone took the id of an offline disk](journal-31-clone-of-offline-disk.md)
+- [An outage ended the retries of a refused write](holders-1-outage-ends-retries.md)
+- [In a takeover, a reader saw new data and then old](journal-1-takeover-read-inversion.md)
+- [Moves wait beside a server that cannot connect to itself](restores-4-server-cannot-reach-itself.md)
+- [Old clones of two offline disks confirmed each other](durability-3-two-clones.md)
+- [Quick gateway restarts fenced the only owner](nbd-9-same-contents-new-version.md)
+- [Reads that queued for 5 s never completed](replication-1-slow-reads-abandoned.md)
+- [The check of an owner's reads had three exemptions](journal-24-owner-read-check.md)
+- [The owner's settling rewrite undid its acknowledged zeroing](history-1-rewrite-undoes-zeroing.md)
+- [The union rule undid decisions of a takeover](union-rule-after-takeover.md)
+- [Writes hung without controllers after a drained server restarted](replication-2-refusal-without-entry.md)
+
+## Sessions and takeovers
+
+- [A cached record had outdated fenced owners](connectors-3-cached-fenced-owners.md)
+- [A cached record made an old writer refuse a reconnection](claims-7-outdated-unfinished-writer.md)
+- [A cancelled claim fenced its siblings](connectors-5-cancelled-claim-fences-siblings.md)
+- [A certificate reaches a later volume of its name](journal-10-identity-by-name-and-address.md)
+- [A clean close did not release the volume](client-6-7-close-without-release.md)
+- [A client fenced its own new handle](client-11-own-release-fences-handle.md)
+- [A closed connection's delayed write still changed a block that had been read](relay-2-4-delayed-write-after-read.md)
+- [A closed connection's write replaced an acknowledged one after a gateway restart](owners-3-raised-generation-equals-claim.md)
+- [A connection that was open under another owner could write](history-2-connection-under-another-owner.md)
+- [A connection without controllers inherited a superseded writer](connectors-8-open-inherits-superseded-writer.md)
+- [A connection without controllers superseded a later one](connectors-1-late-claim-supersedes-later-open.md)
+- [A connection without controllers was refused for its host's earlier write](exports-4-outdated-record-refuses-owner.md)
+- [A delayed open fenced a live writer](owners-2-delayed-open-fences-writer.md)
+- [A delayed write changed a block that the reconnected owner had read](fencing-2-delayed-write-changes-read.md)
+- [A delayed write escaped the comparison of reads](gateways-4-delayed-write-escapes-comparison.md)
+- [A destination's reconnection fenced nothing](standby-fences-no-earlier-connection.md)
+- [A first open without controllers left no record of the host's cache](connectors-7-open-without-controllers-adds-no-record.md)
+- [A first write that had timed out took the ownership after the close](exports-2-delayed-claim-after-close.md)
+- [A growth after a takeover left the volume unsettled](record-1-growth-prevents-settling.md)
+- [A host got a false EPERM after its own write through another gateway](traces-3-outdated-record-refuses-owner.md)
+- [A host with two interfaces had two owner names](connectors-5-owner-with-two-addresses.md)
+- [A reader's write repeated opens until `io_timeout`](hosts-3-reader-write-repeats-opens.md)
+- [A reconnect forgot a changed read](closes-4-reconnect-forgets-changed-read.md)
+- [A reconnection forgot a provisional read](hosts-1-reconnection-forgets-provisional-read.md)
+- [A reconnection is refused after a takeover from a partly stored write](caches-5-reconnection-after-partial-write.md)
+- [A reconnection whose record had been displaced counted as a first open](gateway-1-displaced-cache-record.md)
+- [A reconnection without controllers could count as the first open](hosts-2-later-open-takes-cache-record.md)
+- [A superseded writer was acknowledged](record-5-superseded-writer-is-acknowledged.md)
+- [A suspension lowered the versions of shared writes](closing-1-suspended-writer.md)
+- [A write after `volume fence` got EIO instead of EPERM](fencing-4-fence-misses-new-writer.md)
+- [After a failover in a healthy cluster, a reconnection refused the first write](caches-2-reconnection-after-failover-is-refused.md)
+- [An idle polled client lost its volume](client-3-idle-polled-owner.md)
+- [An open without controllers has no exact order](claims-3-6-order-of-an-open-without-controllers.md)
+- [An open without controllers misjudged the generation limit](identity-1-cached-record-generation-limit.md)
+- [An owner's own release refused its next write](closes-3-own-release-refuses-next-write.md)
+- [Another host's generation counted as the session's own release](connectors-6-foreign-generation-as-own-release.md)
+- [Blocks changed after a reconnected owner had read them](history-7-read-before-first-write.md)
+- [Replicas that lagged behind a fence confirmed a refusal](traces-1-lagging-replicas-confirm-refusal.md)
+- [Runs of qemu with equal generation limits shared one record](connectors-2-equal-limits-share-record.md)
+- [Stored options of qemu never wrote again after a displacement](caches-4-reused-options-after-displacement.md)
+- [The completion of a rebuild applied a change that had been reverted](owners-1-superseded-change-is-applied.md)
+- [The first write after a gateway restart queried every block that had been read](gateways-3-first-write-rereads.md)
+- [The last close of a client that had not written lost the pending release](hosts-4-last-close-loses-release.md)
+- [The last report of a dead gateway refused its successor](late-report-refuses-successor.md)
+- [The owner's new connection was refused for another connection's read](fencing-5-new-connection-refused.md)
+- [The read log refused or stalled a reconnected owner's first write](relay-1-3-read-log.md)
+- [Two hosts were one owner through loopback](hosts-2-two-hosts-are-one-owner.md)
+- [Two slow controllers lower the versions of shared writes](closing-3-two-slow-controllers.md)
+- [`unfence` revived a connection that had been refused](client-14-unfence-revives-connection.md)
+- [`volume fence` failed if the owner released the volume meanwhile](simulation-3861-fence-of-released-owner.md)
+- [With a controller down, a host with two addresses was another owner](hosts-6-owner-with-controller-down.md)
+- [Writes that got EPERM took effect](journal-2-refused-write-takes-effect.md)
+
+## Shared volumes
+
+- [A connection that shared its gateway's writer fenced no earlier one](connectors-4-shared-writer-fences-no-claim.md)
+- [A failed write with a fast clock replaced a later write to a shared volume](audit-3-fast-clock-revives-failed-write.md)
+- [A write fence failed writes to a shared volume](history-6-fence-fails-shared-write.md)
+- [An unacknowledged write replaced acknowledged zeros of a shared volume](audit-1-shared-zeroing-skips-failed-write.md)
+- [One slow controller lowered the versions of shared writes](blocks-5-slow-controller-lowers-versions.md)
+- [qemu lost small writes to a shared volume](reports-59-qemu-merges-small-shared-writes.md)
+- [Queued trims of a shared volume fill a small index](blocks-4-queued-shared-trims.md)
+- [The discard of a shared volume failed while one server was down](blocks-1-shared-discard-in-outage.md)
+
+## Volume names and sizes
+
+- [A connection to a volume's former name overwrote it](runbook-3-former-name-writes.md)
+- [A gateway without controllers served the former volume of a name](client-1-former-volume-of-name.md)
+- [A hedged creation committed again after the deletion of its keys](etcd-1-duplicate-creation.md)
+- [A new connection got the size from before `volume grow`](hosts-1-reopen-reports-former-size.md)
+- [A trash command without effect reported success](operator-14-trash-commands-without-effect.md)
+- [An open connection read another hospital's data after a rename](access-1-connection-outlives-name.md)
+- [One lagging server refused an authorized client after a rename](connectors-2-lagging-server-denies-new-name.md)
+- [One lagging server served a former name with its peers' data](hosts-7-former-name-through-one-server.md)
+- [Requests to a grown range failed through a controller without etcd](connectors-3-grown-range-from-outdated-map.md)
+- [Seed 74994: the checker counted a closed handle as the owner](seed-74994-read-through-closed-handle.md)
+- [`volume delete --purge` destroyed another volume](operator-1-purge-of-renamed-volume.md)
+- [Zeros were read through the name of a deleted volume](journal-21-zeros-through-deleted-name.md)
+
+## NBD gateway and attachments
+
+- [A closed connection's backlog replaced later writes](history-5-backlog-of-closed-connection.md)
+- [A closed connection's trim erased a later write](connectors-1-trim-follows-later-write.md)
+- [A deep write queue timed out after the servers' pause had ended](gateway-2-queue-times-out-after-pause.md)
+- [A dropped first write passed FLUSH](closes-1-dropped-first-write-passes-flush.md)
+- [A fence of a shared volume ended with a restart, and its device dropped small writes](hosts-3-attached-shared-volume.md)
+- [A kill during a growth deadlocked the device](identity-3-kill-during-growth.md)
+- [A read overtook a write that its gateway had not parsed](exports-3-read-overtakes-unparsed-write.md)
+- [A restart let a host with an outdated cache write](nbd-5-outdated-cache-writes-after-restart.md)
+- [A write before DISC was dropped after a sibling's earlier write](fencing-6-write-before-disconnect.md)
+- [Abandoned writes escaped the gateway's memory limit](nbd-7-memory-of-abandoned-writes.md)
+- [An attachment cannot restart under NOSPACE on an unsettled volume](closing-2-attachment-restart-under-nospace.md)
+- [An interrupted detach removed the device later](identity-5-interrupted-detach.md)
+- [An unanswered write counted as completed](closes-2-unanswered-write-counts-as-completed.md)
+- [`DISC` cancelled the requests before it](nbd-2-disconnect-cancels-requests.md)
+- [FLUSH waited for a closed connection's read](closes-5-flush-waits-for-closed-reader.md)
+- [Growing or restarting a busy attachment deadlocked it](nbd-3-device-calls-on-serving-thread.md)
+- [qemu reconnected to another volume and overwrote it](nbd-1-reconnect-to-another-volume.md)
+- [qemu waited two hours for a gateway that had lost power](nbd-10-gateway-power-loss.md)
+- [Removing the package left attachments running](package-removal-leaves-attachments.md)
+- [Requests stall after an attachment's restart or a power loss](journal-37-stalls-after-restarts.md)
+- [Six faults of `attach` and `detach`](nbd-6-attach-and-detach.md)
+- [The first writes of a reconnected client deadlocked](gateways-2-first-writes-deadlock.md)
+- [The gateway disagreed with the NBD specification](nbd-specification.md)
+- [`volume attach` lost its lock without stdin, and accepted a read-only device](closed-standard-streams.md)
+- [`volume attach` printed the device of another volume](nbd-4-device-of-another-volume.md)
+- [Waiting writes blocked writes to healthy extents](fencing-3-probe-bytes-used-up.md)
+- [With TLS, `DISC` lost the end of the last reply](connectors-4-replies-lost-at-disconnect.md)
+
+## Client library and connections
+
+- [A child that returned from a completion ran its parent's requests](hosts-fork-in-completion.md)
+- [A child that was forked during a thread's start aborted](ci-5-fork-during-thread-start.md)
+- [A client that outlives its cluster](cluster-identity.md)
+- [A client that was opened after OpenSSL's cleanup hung](clocks-5-open-after-exit-cleanup.md)
+- [A deep queue starved requests and moved healthy extents](tenants-5-deep-queue-starves-requests.md)
+- [A forked child deadlocked on the time zone lock](ci-2-fork-inherits-time-zone-lock.md)
+- [A forked child still deadlocked beside the first open, or a close](identity-2-fork-beside-open-or-close.md)
+- [A gateway with several threads served another cluster](recovery-9-gateway-threads-in-two-clusters.md)
+- [A large write aborted the library's process](client-12-large-write-aborts.md)
+- [A library request had no overall deadline](client-request-deadline.md)
+- [A partition stalled writes beyond the bound of 1 s](journal-6-suspicion-threshold.md)
+- [A permit outlived its client's share](ci-4-permit-outlives-client-share.md)
+- [A read that timed out reported "no intact copy"](client-abandoned-read-reports-corruption.md)
+- [A timeout was reported as "no intact copy", and late](client-5-timeout-status-and-bound.md)
+- [A write queue longer than `io_timeout` failed every write](connectors-9-long-write-queue-times-out.md)
+- [Cold clients time out on a saturated map service](journal-20-cold-clients-time-out.md)
+- [Large writes never completed on a saturated link](replication-5-no-keepalive-in-first-frame.md)
+- [The library aborted its process at the limit of threads](client-15-thread-limit.md)
+- [The library crashed in an exit handler, failed a submitted write, and kept a dead client's volume](hosts-5-library-lifetimes.md)
+- [With TLS, the library crashed its process at exit and deadlocked a forked child](client-2-9-library-exit-and-fork.md)
+- [Writes timed out in a burst on healthy hard disks](journal-7-write-timeout-in-burst.md)
+
+## Disk engine
+
+- [A bad sector in the journal delays a salvage by 70 s](simulation-18741-bad-sector-delays-salvage.md)
+- [A brief read fault at a start destroyed intact data](engine-4-read-outage-at-start.md)
+- [A damaged acknowledged write reverted silently](journal-11-damaged-write-reverts.md)
+- [A late ring lost its frames to an operation on another extent](write-log-late-replay.md)
+- [A purge overflowed the journal for good](engine-2-journal-overflow.md)
+- [A refused trim took effect after its journal commit had failed](requests-2-failed-commit-takes-effect-later.md)
+- [A torn block passed its checksum](engine-1-torn-block-checksum.md)
+- [`last_scrub_time` advanced while every read failed](media-8-scrub-time-without-reads.md)
+- [One bad sector counted as 34 errors, and a grown device lost a superblock](engine-10-fast-bad-sector-and-grown-device.md)
+- [One block's failed commit stopped the reads of its whole extent](commits-1-2-failed-commit-blocks-extent.md)
+- [One lost block stopped all scrubbing of its disks](engine-3-lost-block-stops-scrubbing.md)
+- [Tests did not notice metadata that fsck repaired](journal-25-fsck-metadata.md)
+- [The page cache passed for the drive](engine-9-page-cache.md)
+- [Writes reverted if both copies of the last journal page were destroyed](journal-end-marker.md)
+
+## Disk handling and the risk score
+
+- [A disk at a new path was refused as a copy of itself](operator-3-disk-refused-as-its-own-copy.md)
+- [A disk that was added again served nothing](operator-2-readded-disk-serves-nothing.md)
+- [A drive that hung while opening prevented a restart](platform-7-hung-device-prevents-restart.md)
+- [A full system disk made healthy disks fail](platform-2-full-system-disk-fails-disks.md)
+- [A hung drive blocked its thread](platform-1-hung-device-blocks-thread.md)
+- [A pushed score did not drain an offline disk](evacuation-14-pushed-score-while-offline.md)
+- [A replaced disk stays offline if its server reads another path late](replaced-disk-stays-offline.md)
+- [A replacement disk stayed offline after its thread registered again](procedures-6-replacement-is-not-reopened.md)
+- [A replugged drive was refused, and a zoned one accepted](removed-and-zoned-drives.md)
+- [A reused drive was listed as encrypted and kept its plaintext](procedures-4-reused-drive-keeps-plaintext.md)
+- [`disk show` does not name the undrain that overrules a pushed score](risk-1-overruled-score-is-not-explained.md)
+- [Errors during an outage of etcd flagged no disk](platform-8-risk-evidence-is-ignored.md)
+- [`health score` misread ordinary files](evacuation-13-platform-5-health-files.md)
+- [`setup --device` formatted both paths of one drive](operator-11-two-paths.md)
+- [The risk score ignored evidence of damage](risk-from-self-tests-spare-and-farm.md)
+
+## Moves, repair and failure detection
+
+- [A bad sector in a journal blocked a drain](cutovers-1-journal-sector-blocks-drain.md)
+- [A cancelled move freed the last intact copy](moves-2-cancellation-frees-last-copy.md)
+- [A cancelled move with a bad sector never ended](cutovers-2-cancelled-move-never-ends.md)
+- [A delayed cutover committed onto two failed disks](cutover-onto-failed-disks.md)
+- [A drain did not finish beside a disk that failed every write](record-4-unwritable-member-blocks-drain.md)
+- [A drain exceeds its latency ratio](journal-36-drain-exceeds-latency-ratio.md)
+- [A drain freed an intact last copy after a passing fault](media-2-last-copy-freed.md)
+- [A drain freed intact copies before anybody had read the new ones](media-1-cutover-before-read-back.md)
+- [A drive that failed every request counted as a copy](evacuation-2-failing-disk-counts-as-copy.md)
+- [A drive that returned only zeros counted as a copy](durability-4-wrong-data-counts-as-copy.md)
+- [A duplicate registration brought a dead disk back online](simulation-7023-duplicate-registration.md)
+- [A failed former holder was safe to pull](moves-3-former-holder-safe-to-pull.md)
+- [A flagged or dead substitute was not evacuated](evacuation-5-substitute-is-not-evacuated.md)
+- [A gateway's restart on slow disks made qemu's later writes fail](hosts-4-restart-on-slow-disks.md)
+- [A hard disk that failed its writes made clients time out](evacuation-9-write-errors-stall-writes.md)
+- [A hung target held its source's buffers](media-9-hung-target-holds-buffers.md)
+- [A member that its peers could not reach blocked a repair](evacuation-7-member-cut-from-peers.md)
+- [A moderately slow disk stalled writes](evacuation-10-degraded-disk-stalls-writes.md)
+- [A move did not read the journal of its targets back](journal-read-back.md)
+- [A repair kept its third firewalled target for ever](runbook-1-move-keeps-third-firewalled-target.md)
+- [A restart of the controllers restarted the grace period](evacuation-8-grace-period-restarts.md)
+- [A restarted server that is short of CPU time flaps](journal-5-throttled-server-flaps.md)
+- [A returning disk freed the last intact copy of a lost block](moves-1-returning-disk-frees-last-copy.md)
+- [A returning source freed the last intact copies](merging-1-returning-source-frees-last-copies.md)
+- [A short partition excluded every target for a minute](requests-5-partition-excludes-all-targets.md)
+- [A short pause of a target discarded its copy](evacuation-3-target-pause-discards-copy.md)
+- [A slow member blocked the drain of another](evacuation-12-slow-peer-blocks-drain.md)
+- [A storm replaced its healthy targets without end](storm-2-targets-replaced-without-end.md)
+- [A stripe group used fewer disks than it could](media-11-stripe-group-repeats-disks.md)
+- [A volume was released although its owner had another connection](journal-29-early-release.md)
+- [An extent on two dying disks never drained](evacuation-1-two-dying-members.md)
+- [An extent with one offline and one failed disk is not repaired](evacuation-6-second-loss-beside-offline-server.md)
+- [An unwritable member blocked a repair after a takeover](requests-3-unwritable-member-blocks-repair.md)
+- [Copies that a dying disk could not rewrite were not repaired](tenants-2-lost-copies-on-flagged-disk.md)
+- [One corrupt block cost its whole extent when the draining disks died](durability-2-blocked-move-loses-extent.md)
+- [Repairs from a last, dying source never ended](storm-1-last-source.md)
+- [Simulated outages lasted at most 5 s](journal-27-short-outages.md)
+- [The outage of a source excluded a healthy target for 60 s](simulation-4319-source-outage-excludes-target.md)
+- [The repair of last copies deadlocked](evacuation-11-shared-scan-deadlock.md)
+- [Two hung copies stall an extent](journal-17-two-hung-copies.md)
+
+## Capacity
+
+- [A client can fill the repair reserve](journal-9-repair-reserve.md)
+- [A cutover to a full, restarted member left an acknowledged write with two copies](full-member-cutover.md)
+- [A drain spread a refused write](history-3-drain-spreads-refused-write.md)
+- [A full cluster moved whole extents into one rack](full-cluster-moves-extents-into-one-rack.md)
+- [A full target made overwrites fail](evacuation-4-full-target-fails-overwrites.md)
+- [A partial trim of a hole failed with ENOSPC](client-16-trim-of-hole-needs-space.md)
+- [A reserved volume got ENOSPC in an approved outage](operator-6-reserved-volume-in-outage.md)
+- [A rolled-back disk at 75% never caught up](engine-7-rolled-back-full-disk.md)
+- [A trim of unsettled holes filled the index](client-4-unsettled-holes-fill-index.md)
+- [A trim waited for a repair that never started](record-2-trim-waits-for-repair-that-never-starts.md)
+- [Added disks did not replace restarted full ones](merging-4-added-disks-do-not-unblock.md)
+- [An extent stayed blocked beside a healed disk with room](space-1-evicted-substitute-is-never-retried.md)
+- [Another volume's trims made a reserved volume fail with ENOSPC](engine-6-trim-records-block-reserved-volume.md)
+- [Each read of a refused block through another gateway took 2 s](space-3-reads-of-refused-blocks-wait.md)
+- [`evac fsck` fails on a full cluster after refused writes](space-5-fsck-fails-after-refused-writes.md)
+- [Overwrites fail or wait in a full cluster while a server is down](full-cluster-outage.md)
+- [Overwrites got ENOSPC after a full disk had returned](requests-4-substitute-needs-space-twice.md)
+- [Overwrites got ENOSPC while a cluster filled](traces-2-overwrites-in-a-filling-cluster.md)
+- [Raising a version floor copied refused writes into the repair reserve](audit-2-floor-raiser-fills-reserve.md)
+- [Reads of a blocked extent wait while one server is down](space-4-blocked-extent-is-unreadable-in-outage.md)
+- [Reads spread refused writes into the reserve, and then hung](engine-11-reads-spread-refused-writes.md)
+- [Rebalancing did not relieve a full member or an overcommitted disk](space-2-rebalancing-does-not-start.md)
+- [Refused writes blocked verification and repair](engine-8-refused-writes-block-verification.md)
+- [Trim gets enospc after refused write](record-3-trim-gets-enospc-after-refused-write.md)
+- [Version floors fill the index of a small disk](replication-3-version-floors-fill-index.md)
+- [Writes that got ENOSPC fill the repair reserve after a reconnection](requests-1-refused-writes-fill-reserve.md)
+
+## Map recovery
+
+- [A completion discarded a missed change of owner](lineage-2-missed-owner.md)
+- [A confirmation awaited too few servers, or too many](final-2-3-servers-that-a-confirmation-awaits.md)
+- [A confirmed restore was undone by a loss of the map](journal-13-unstored-restore.md)
+- [A copy that was older than eight timelines stopped the cluster](rebuilds-3-old-copy-stops-cluster.md)
+- [A disk id that two histories had issued made disks free one of them](rebuilds-5-reused-disk-id-frees-history.md)
+- [A disk that was rolled back across two rebuilds made an intact volume return errors](restarts-2-rollback-across-two-rebuilds.md)
+- [A fence outranks the record of a rolled-back map](fences-outrank-a-rolled-back-record.md)
+- [A growth or reservation that only absent disks recorded stayed undone](rebuild-4-missed-growth-and-reservation.md)
+- [A loss that was accepted after an incomplete rebuild had no event](procedures-7-accepted-loss-has-no-event.md)
+- [A map loss undid a confirmed `volume unfence`](histories-1-unstored-unfence.md)
+- [A map loss undid a fence, an accepted loss, a revocation or a drain](recovery-27-unstored-commands.md)
+- [A merged command overruled a later score, and a merged score kept its drain](restores-1-2-missed-scores.md)
+- [A missed fence or restore was dropped after a rollback of etcd](rebuild-3-missed-fence-after-rollback.md)
+- [A missed rename undid a later deletion](recovery-missed-change-undoes-deletion.md)
+- [A purge in a rolled-back map destroyed another volume with the same id](rebuilds-6-purge-of-reused-volume-id.md)
+- [A rebuild discarded a confirmed drain](lineage-4-rebuild-discards-drain.md)
+- [A rebuild merged outdated copies, and both histories of a rolled-back map](recovery-26-unrelated-copies.md)
+- [A rebuild omitted a volume that only three absent servers held](procedures-5-rebuild-omits-whole-volume.md)
+- [A rebuild refused some harmless outdated copies](ci-3-rebuild-refuses-outdated-copy.md)
+- [A rebuild served a purged volume's overwritten blocks](lineage-1-purged-volume-is-served.md)
+- [A rebuild served salvaged blocks without `accept-salvage`](procedures-3-rebuild-serves-salvaged-blocks.md)
+- [A rebuild spread a write that a takeover had discarded](rebuild-6-rebuild-revives-discarded-write.md)
+- [A rebuild trusted outdated servers](recovery-24-outdated-servers.md)
+- [A rebuild undid a fence and a restore](recovery-18-undone-fence.md)
+- [A rebuild undid a loss that was accepted with an intact map](merging-3-rebuild-undoes-accepted-loss.md)
+- [A rebuild waited for reinstalled servers that were running](recovery-17-reinstalled-servers.md)
+- [A rebuild without two servers undid a confirmed fence, rename or deletion](limits-2-rebuild-undoes-confirmed-change.md)
+- [A reconciliation could not finish](recovery-11-reconcile-cannot-finish.md)
+- [A repeated growth freed the extents of a missed one](rebuild-2-repeated-growth-frees-blocks.md)
+- [A second rebuild discarded a fence that the first had missed](rebuilds-4-second-rebuild-discards-missed-fence.md)
+- [A second restore of etcd freed live data](recovery-4-second-restore-frees-data.md)
+- [A simulated recovery waited for a destroyed disk](recovery-seed-1000011-three-destroyed-disks.md)
+- [A volume without a record was served in the wrong order](recovery-15-volume-without-record.md)
+- [A wrong backup was written or restored](recovery-21-wrong-backups.md)
+- [`accept-loss` listed nothing after all three disks were shown as failed](client-18-failed-disks-without-loss.md)
+- [`accept-salvage` and `accept-loss` serve old or zero blocks](journal-19-accepted-loss-serves-old-blocks.md)
+- [After a map recovery, readers took generations for clocks](procedures-1-generations-after-recovery.md)
+- [An earlier accepted loss made returning disks free later writes](rebuilds-2-earlier-accepted-loss-frees-history.md)
+- [An extent with two intact copies hung after the loss of its write set](procedures-2-lost-write-set.md)
+- [An incomplete map allowed the removal of the only copies](recovery-14-removal-with-incomplete-map.md)
+- [An interrupted completion dropped volumes](recovery-1-interrupted-completion.md)
+- [An offline member undid the zeros that followed an accepted loss](operations-1-offline-survivor-undoes-zeros.md)
+- [Any three servers confirmed the image of a stopped cluster](lineage-3-image-of-a-stopped-cluster.md)
+- [`cluster up` stopped the processes that `map reconcile` needs](docs-3-cluster-up-prevents-reconcile.md)
+- [Disks that were formatted without a map missed the next rebuild](restarts-4-interim-disks-miss-rebuild.md)
+- [Extents stayed unconfirmed after every disk had returned](recovery-22-extents-stay-unconfirmed.md)
+- [`map reconcile` never ended on an etcd image of format 1](operations-3-image-of-format-1-blocks-reconcile.md)
+- [`map reconcile` returned before the cluster served](reconcile-returns-before-confirmation.md)
+- [One blank disk hid a lost map](journal-34-blank-disk-hides-lost-map.md)
+- [Outdated servers on a rolled-back map serve old blocks](journal-12-outdated-servers-serve-old-blocks.md)
+- [Purged volumes returned](recovery-6-purged-volume-returns.md)
+- [Rebuilds that alternated between two histories freed one of them](rebuilds-9-alternating-histories.md)
+- [Records of a rolled-back map won the rebuild](recovery-13-rolled-back-records-win.md)
+- [Refused writes blocked verification after a rebuild of the map](durability-7-refused-writes-after-reconciliation.md)
+- [Returning disks freed a history that a rebuild had missed](recovery-28-missed-history-after-second-move.md)
+- [Returning disks freed a missed history whose entry had no member changes](rebuilds-7-missed-history-without-member-changes.md)
+- [Returning disks undid zeros after an accepted loss](rebuild-1-returning-disks-undo-zeros.md)
+- [The completion of a rebuild undid a fence, or left a name with the wrong volume](exports-1-missed-change-after-rebuild.md)
+- [The history checks exempted more than the promises do](journal-26-history-exemptions.md)
+- [The interim cluster overwrote an intact map](control-6-interim-cluster-overwrites-map.md)
+- [The merge of a repeated growth lost acknowledged writes](merging-2-repeated-growth-loses-writes.md)
+- [Three outdated copies overruled a purge](runbook-4-outdated-copies-overrule-purge.md)
+- [Two histories gave one id to different disks](recovery-25-disk-ids-of-another-history.md)
+- [Two incomplete recoveries reused a volume id](control-2-reused-volume-id.md)
+- [Two servers held a whole group of disk records](control-10-record-group-on-two-servers.md)
+- [`volume accept-loss` failed because of an earlier loss](accept-loss-waits-for-earlier-losses.md)
+
+## Upgrades
+
+- [A cluster that release 0.1 had recovered could not finish the upgrade](operations-2-recovered-cluster-blocks-upgrade.md)
+- [A map that was lost during the upgrade from 0.2 could not be rebuilt](rebuild-5-map-loss-during-upgrade.md)
+- [A move dropped the unknown fields of an extent's entry](recovery-21-moves-drop-unknown-fields.md)
+- [A program of 0.1 could not delete a volume during the upgrade](recovery-21-old-program-cannot-delete.md)
+- [A rollback to a membership from before the upgrade revived a discarded write](history-11-rejoin-before-upgrade.md)
+- [A rollback went unnoticed at format 1](recovery-2-rollback-in-format-1.md)
+- [`status` failed before an upgrade while a controller of the earlier release was running](status-beside-an-old-leader.md)
+- [The upgrade switched the format under an idle gateway](recovery-3-format-switch.md)
+
+## Controllers and etcd
+
+- [A clock step lets an abandoned shared write replace a later one](clocks-1-4-clock-steps.md)
+- [A controller without etcd called a used disk safe to pull](control-1-answers-from-outdated-map.md)
+- [A member could not rejoin after a peer had lacked descriptors](platform-11-failed-etcd-listener.md)
+- [A page of the map's scan met a compaction](etcd-page-meets-compaction.md)
+- [A silent etcd member disabled the listener monitor of another one](runbook-2-listener-monitor-loses-connection.md)
+- [A storage server exited if it registered under the etcd alarm NOSPACE](recovery-21-server-exits-under-nospace.md)
+- [After a member's move, a failed etcd listener was never restarted](runbook-2-moved-member-prevents-listener-restart.md)
+- [etcd's launchers trusted an old `force-start`, and could not tell clusters apart](recovery-7-8-20-etcd-identity.md)
+- [etcd's NOSPACE alarm outlasted its cause](journal-18-nospace-alarm-stays.md)
+- [No check named a controller that one server never contacts](journal-33-uncontacted-controller.md)
+- [One stale read of etcd stopped the cluster](platform-6-stale-etcd-read.md)
+- [Three assumptions about etcd were wrong](etcd-checks-and-versions.md)
+- [Waiting writes blocked another volume's reads, and an open ignored its timeout](hosts-8-controller-outage.md)
+
+## Security
+
+- [A client certificate listed the usage of a trashed namesake](hosts-usage-of-trashed-namesake.md)
+- [A client could not write while no controller ran](tenants-1-offer-without-addresses.md)
+- [A fenced client wrote by omitting its generation](access-11-write-without-generation.md)
+- [A hung system disk stopped revocations](tenants-3-hung-system-disk-stops-revocations.md)
+- [A key backup taken after `key rotate` lacked the new key](operator-5-key-backup.md)
+- [A reader stopped all volumes' I/O with false revisions](access-6-request-slots.md)
+- [A restarted gateway or server forgot a revocation](control-5-forgotten-revocation.md)
+- [A restored controller obeyed a revoked operator](rebuilds-1-restored-controller-obeys-revoked-operator.md)
+- [A revocation that a rebuild had missed never returned to the map](rebuilds-8-missed-revocation.md)
+- [An emptied controller obeyed a revoked operator](access-16-emptied-controller.md)
+- [`certificates renew --all` reinstated a revoked name](restarts-3-renewal-reinstates-revoked-name.md)
+- [Commands sent their requests to a revoked controller](access-17-command-trusts-revoked-controller.md)
+- [Commands were missing from the audit log](access-4-missing-audit-records.md)
+- [`key rotate` succeeded without rotating, and damage to a key's description went unnoticed](control-7-8-key-rotation-and-damage.md)
+- [One HTTP request aborted a controller](access-10-http-trailer.md)
+- [One request took 1.4 GiB of a controller's memory](access-8-request-size.md)
+- [One server's wrong clock failed new clients' writes](platform-10-rejected-handshake.md)
+- [Restored or emptied etcd members accepted a revoked controller](runbook-5-restored-etcd-accepts-revoked-controller.md)
+- [Revocations without an effect, or undone by a rotation](control-9-ineffective-revocations.md)
+- [`revoke NAME` missed a certificate of release 0.1](access-15-unrecorded-certificate.md)
+- [`revoke` omitted a cut-off gateway and controller](access-3-unconfirmed-processes.md)
+- [Revoked certificates worked at an emptied or cut-off controller](access-2-revocations-follow-keys.md)
+- [Storage servers believed the entries that clients offered](access-9-false-offers.md)
+- [The audit log miscounted commands](tenants-4-audit-miscounts-commands.md)
+- [The library sent blocks to a revoked storage server](journal-32-revoked-server.md)
+- [Twenty write headers blocked a gateway's large requests](access-14-gateway-memory-share.md)
+
+## Commands, status and logs
+
+- [A clock step ended maintenance windows, or made them endless](platform-4-maintenance-clock.md)
+- [A leader with packet loss reports missing copies](client-loss-leader-reports-missing-copies.md)
+- [A low `used_bytes`, a false `Erased` and a missing event](operator-10-false-reports.md)
+- [A refused first write was missing from the metrics](metrics-refused-first-write.md)
+- [A stalled log reader stopped a gateway](platform-3-blocked-log.md)
+- [An isolated leader reported that no copy was left](history-8-status-of-isolated-leader.md)
+- [Commands aborted on an unwritable stderr](platform-9-unwritable-stderr.md)
+- [`disk add` changed other files and servers, and settings were accepted for a lost map](control-9-command-targets.md)
+- [`fence`, `delete` and `rename` succeeded while the writer continued](operator-9-13-eviction-without-effect.md)
+- [`fsck` and `volume extents` omitted extents that cannot be read](operations-4-reports-omit-unreadable-extents.md)
+- [`fsck` failed if a disk was removed meanwhile](runbook-6-fsck-reports-removed-disk.md)
+- [`fsck` never ended while a disk was stalled](operator-7-fsck-stalled-disk.md)
+- [`health score` read some afternoon times as morning](identity-4-time-spellings.md)
+- [Health was `ok` with two copies on one server](operator-4-shared-server.md)
+- [`maintenance start` overlooked etcd on a machine without working disks](operator-12-maintenance-hosts.md)
+- ["Safe to pull" was outdated or incomplete](safe-to-pull-was-outdated-or-incomplete.md)
+- [The advised `disk fail` gave up last copies without a warning](disk-fail-gives-up-last-copies.md)
+- [`volume stats` failed without etcd](docs-1-statistics-fail-without-etcd.md)
+
+## Tests
+
+- [A test of injected corruption failed in 2 of 80 runs](ci-1-corruption-test.md)
+- [`bench` passed a torn block of earlier runs](platform-9-bench-torn-block.md)
+- [Tests repeated fsck until it was clean, and limits followed the results](journal-28-repeated-fsck-and-loosened-limits.md)
+- [Tests that failed on a loaded machine](ci-4-tests-that-fail-under-load.md)
+- [The TLS record layer had no fuzzer](journal-35-tls-record-fuzzer.md)
+- [Untraced observations of releases 0.1 and 0.2](journal-22-untraced-observations.md)
