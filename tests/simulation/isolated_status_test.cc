@@ -1,5 +1,6 @@
 // The status of a controller that is cut off from healthy storage servers.
 
+#include "protocol/heartbeat_timing.h"
 #include "simulation/scripted_extent.h"
 #include "support/expected_failure.h"
 
@@ -32,6 +33,20 @@ TEST_F(IsolatedStatusTest, IsolatedLeaderReportsNoMissingCopies) {
     EXPECT_GE(co_await sample_min_copies(client, kStartTime), kMajority);
     EXPECT_EQ(EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{})).min_copies,
               3);
+    co_return {};
+  });
+}
+
+TEST_F(IsolatedStatusTest, LateHeartbeatBesideAnOfflineServerIsNoSecondFault) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    co_await sleep_for(kHeartbeatTimeout);
+    Machine& late_server = get_server(entry.current[1]);
+    late_server.pause_process();
+    EXPECT_EQ(co_await sample_min_copies(client, 2 * kResponsiveTimeout), 2);
+    // The leader now records that server as offline.
+    EXPECT_EQ(co_await sample_min_copies(client, kHeartbeatTimeout), 1);
     co_return {};
   });
 }

@@ -1,5 +1,7 @@
 #include "controller/fleet/fleet.h"
 
+#include <set>
+
 #include "controller/admission.h"
 #include "controller/fleet/disk_risk.h"
 #include "protocol/heartbeat_timing.h"
@@ -199,16 +201,14 @@ bool Fleet::has_all_heartbeats() const {
   });
 }
 
-bool Fleet::has_unconfirmed_outage() const {
+size_t Fleet::count_unconfirmed_absences() const {
   const MapState& state = cache_.get_state();
-  if (!cache_.is_fresh() || !state.get_leader() || state.get_cluster()->is_recovering) return false;
-  const FleetDisk* unheard = nullptr;
+  if (!cache_.is_fresh() || !state.get_leader() || state.get_cluster()->is_recovering) return 0;
+  std::set<uint32_t> server_numbers;
   for (const FleetDisk& disk : disks_) {
-    if (!disk.record.is_online() || is_responsive(disk)) continue;
-    if (unheard != nullptr && unheard->record.server != disk.record.server) return true;
-    unheard = &disk;
+    if (disk.record.is_online() && !is_responsive(disk)) server_numbers.insert(disk.server_number);
   }
-  return false;
+  return server_numbers.size();
 }
 
 Error Fleet::describe_missing_heartbeats() const {

@@ -120,9 +120,9 @@ class Fleet {
   /// True if the warm-up is over, or every disk that the map records as online is responsive.
   /// False while this controller is isolated and the leader is not.
   bool has_all_heartbeats() const;
-  /// True if this controller misses several servers that a live leader still records as online.
-  /// Either it is cut off from them, or the leader is about to record them as offline.
-  bool has_unconfirmed_outage() const;
+  /// Counts the servers that this controller misses while a live leader records them as online.
+  /// Their heartbeats are late, it is cut off from them, or the leader is about to record them.
+  size_t count_unconfirmed_absences() const;
   /// Returns a retry hint that names a server which this controller does not hear.
   Error describe_missing_heartbeats() const;
 

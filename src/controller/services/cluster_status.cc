@@ -131,7 +131,7 @@ Task<Result<bool>> prepare_fleet_read(ControllerState& controller, bool allows_o
   if (controller.get_map().is_upgrade_pending() && controller.fleet.is_warmed_up()) {
     co_return is_current;
   }
-  if (controller.fleet.has_all_heartbeats() && !controller.fleet.has_unconfirmed_outage() &&
+  if (controller.fleet.has_all_heartbeats() && controller.fleet.count_unconfirmed_absences() <= 1 &&
       !is_view_disjoint(controller))
     co_return is_current;
   co_return std::unexpected(controller.fleet.describe_missing_heartbeats());

@@ -43,7 +43,13 @@ Task<Result<ClusterStatus>> StatusService::get_status(const GetStatusRequest& re
   EVAC_CO_TRY(co_await prepare_fleet_read(controller_, request.allows_outdated_map));
   const Semaphore::Permit permit = co_await status_computation_.acquire();
   if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
+  const bool was_unconfirmed = controller_.fleet.count_unconfirmed_absences() > 0;
   ClusterStatus status = co_await compute_status(controller_);
+  // Beside one real fault, a late heartbeat would otherwise make the status critical.
+  if (status.min_copies < kMajority &&
+      (was_unconfirmed || controller_.fleet.count_unconfirmed_absences() > 0)) {
+    co_return std::unexpected(controller_.fleet.describe_missing_heartbeats());
+  }
   add_health_checks(status, run_process_checks(processes_));
   if (controller_.get_map().is_upgrade_pending()) {
     // The other checks would report the absence of a leader and of heartbeats as faults.
