@@ -152,6 +152,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [Integration of the new protocol](integration-of-the-new-protocol.md)
 - [What the fixes of 0.3 cost](cost-of-the-fixes.md)
 - [Benchmark runs of version 0.1.2](runs-of-0.1.2.md)
+- [Small measurements of releases 0.1 and 0.2](small-measurements-of-0.1-and-0.2.md)
 
 ### Reviews
 
