@@ -34,11 +34,12 @@ run_ctest() {
     --timeout 900 "${@:3}"
 }
 
-# Each worker runs a cluster of 14 processes.
+# Each worker runs a cluster of 14 processes. With less than two cores for each, late heartbeats add
+# faults that the tests did not inject.
 run_pytest() {
-  local worker_count=$((core_count * 3 / 4))
+  local worker_count=$((core_count / 2))
   ((worker_count >= 1)) || worker_count=1
-  ((worker_count <= 24)) || worker_count=24
+  ((worker_count <= 16)) || worker_count=16
   # A stall of the machine's drive, as during a build, would make the clusters' disks slow.
   local parent_directory=${TMPDIR:-/tmp} directory
   if (($(df --block-size=1G --output=avail /dev/shm | tail -1) >= 32)) &&

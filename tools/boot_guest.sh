@@ -65,10 +65,11 @@ chmod +x "$root/init"
 (cd "$root" && find . | /bin/busybox cpio -o -H newc) >"$root.cpio"
 
 # Linux 6.12 can panic with `Oops: int3` if one emulated CPU patches code that the other runs.
+# On a busy host, the kernel's checks of its timer and of stuck CPUs give false alarms.
 exec qemu-system-x86_64 -accel "tcg${version:+,thread=single}" \
   -cpu Westmere -smp 2 -m 1G -display none -serial stdio -no-reboot \
   -nic user,model=virtio-net-pci,net=127.0.0.0/24,host=127.0.0.1,ipv6=off \
   -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
   -kernel "$directory/vmlinuz" -initrd "$root.cpio" \
-  -append 'console=ttyS0 loglevel=1 panic=-1 net.ifnames=0' \
+  -append 'console=ttyS0 loglevel=1 panic=-1 net.ifnames=0 nosoftlockup no_timer_check' \
   "${@:2}"

@@ -126,13 +126,14 @@ Result<void> check_purgeable(const VolumeRecord& volume, Duration cluster_time) 
 Result<void> mark_snapshot_deleting(VolumeRecord& volume, Uuid uuid, Duration cluster_time) {
   const SnapshotRecord* snapshot = find_snapshot(volume, uuid);
   if (snapshot == nullptr) return {};
-  EVAC_TRY(check_deletable(volume, *snapshot, cluster_time));
+  // This comes first, because releasing a hold would not make the snapshot deletable.
   if (is_required_snapshot(volume, uuid)) {
     return make_error(ErrorCode::conflict, "snapshot '{}/{}' is {}", volume.name, snapshot->name,
                       volume.mirror.role == MirrorRole::primary
                           ? "the one to which the partial volume is being reverted"
                           : "the last one of its mirror, which a promotion needs");
   }
+  EVAC_TRY(check_deletable(volume, *snapshot, cluster_time));
   for (Boundary& boundary : volume.layers.boundaries) {
     if (boundary.limit == snapshot->limit) boundary.state = SnapshotState::deleting;
   }

@@ -204,6 +204,8 @@ bool Fleet::has_all_heartbeats() const {
 size_t Fleet::count_unconfirmed_absences() const {
   const MapState& state = cache_.get_state();
   if (!cache_.is_fresh() || !state.get_leader() || state.get_cluster()->is_recovering) return 0;
+  // No shard sends heartbeats before the upgrade, although a leader of the earlier release can run.
+  if (state.is_upgrade_pending()) return 0;
   std::set<uint32_t> server_numbers;
   for (const FleetDisk& disk : disks_) {
     if (disk.record.is_online() && !is_responsive(disk)) server_numbers.insert(disk.server_number);
