@@ -114,7 +114,7 @@ With the log switched off, 400 of its seeds had no timeout, which showed that th
 | Under overload, the rings of a server stalled one after another | The ring queued behind all overdue reads, and shared a fairness account with urgent destaging. Each stall sent writes to the direct path, which added load. | The ring yields to one client at a time. |
 | Writes waited 2 s beside a dead disk | Its frames were relocated only at an age of 2.5 s, and a small ring laps sooner. | A full ring relocates at once. A disk gets at most a third of a small ring. |
 | With two disks a server at 1.5 times the load, writes were slower than direct ones | The log took half of a disk, and destaging still one seek a block. | Spill zones: a mean of 31 ms instead of 165 on disks of 32 GiB (simulated). Small servers also yield more. |
-| Three moves stood still for 54 s in seed 500000111 | The other disk of a server had died, so the turn of the remaining host never ended, and a turn suspends the minimum share of copies. | A sole host keeps that share. The seed then recovers, but its load saturates the disks, and a write exceeds 2 s: an expected failure. |
+| Three moves stood still for 54 s in seed 500000111 | The other disk of a server had died, so the turn of the remaining host never ended, and a turn suspends the minimum share of copies. | A sole host keeps that share. The seed then recovers, but its load saturates the disks, and a write exceeded 2 s for [two other causes](bugs/seed-500000111-doubtful-reads-delay-writes.md). |
 | Spin showed false errors in four safe searches | A `hidden` index variable outside a `d_step` corrupted the backtracking. | The model, not the design |
 
 Evicting a hung disk's frames would be simpler than relocating them. But an overloaded disk looks the same, and its acknowledged writes would then not be durable.

@@ -331,5 +331,57 @@ TEST_F(ShortSetTest, DiscardedWriteOfTheOmittedMemberStaysDiscarded) {
   });
 }
 
+class DoubtfulReadBurstTest : public DoubtfulReadTest {
+ protected:
+  static constexpr uint32_t kBlockCount = 128;
+
+  DoubtfulReadBurstTest()
+      : DoubtfulReadTest({.server_count = kReplicaCount,
+                          .disk_model = DiskModel::hdd,
+                          .extent_blocks = kBlockCount}) {}
+};
+
+TEST_F(DoubtfulReadBurstTest, DelaysNoWriteOfAnotherVolume) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(client, "other"));
+    const Connection other = EVAC_CO_TRY(co_await client.open_volume("other"));
+    EVAC_CO_TRY(co_await other->write(0, make_block(1)));
+    extent = {EVAC_CO_TRY(co_await create_volume(client, "volume", kBlockCount * kBlockSize)).id};
+    entry = *map.find_entry(extent);
+    const Connection owner = co_await connect(client, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
+    const Generation generation = get_record().generation;
+    const Buffer data = make_block(kAbandonedValue);
+    for (uint32_t index = 0; index < kBlockCount; ++index) {
+      const Block block{
+          index, {std::to_underlying(generation), 2}, compute_crc32c(data.get_span()), data};
+      for (const DiskId disk : {entry.current[0], entry.current[1]}) {
+        EVAC_CO_TRY(
+            co_await call_replica(client, disk, generation, WriteBlockRequest{.block = block}));
+      }
+    }
+    // Each resolution reads one block from the first member, after a seek.
+    const auto resolve_block = [&](size_t position) -> Task<Result<void>> {
+      const auto index = static_cast<uint32_t>(position * 37 % kBlockCount);
+      EVAC_CO_TRY(co_await call_replica(client, entry.current[0], generation,
+                                        ResolveBlockRequest{.index = index}));
+      co_return {};
+    };
+    std::optional<Result<void>> result;
+    TaskScope resolutions;
+    resolutions.spawn(
+        internal::store_result(run_concurrently(kBlockCount, 32, resolve_block), result));
+    Duration longest_time{};
+    while (!result) {
+      const TimePoint start_time = get_now();
+      EVAC_CO_TRY(co_await other->write(0, make_block(2)));
+      longest_time = std::max(longest_time, get_now() - start_time);
+      co_await sleep_for(50ms);
+    }
+    EXPECT_LT(to_seconds(longest_time), 0.15);
+    co_return *result;
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::doubtful_read_test

@@ -199,7 +199,7 @@ class ResolutionAttempt {
     };
     const DiskList sources = rank_sources(preferred);
     for (const DiskId disk : sources) {
-      round.send(disk, FetchBlocksRequest{{}, {request_.index}, IoPriority::critical}, record_copy);
+      round.send(disk, FetchBlocksRequest{{}, {request_.index}, IoPriority::client}, record_copy);
       const TimePoint deadline = get_now() + timing_.straggler_timeout;
       const auto can_proceed = [&] {
         return disk != sources.back() || (!copies.empty() && !is_fenced(preferred));

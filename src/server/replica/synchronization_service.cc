@@ -121,8 +121,11 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
 Task<Result<FetchBlocksRequest::Response>> SynchronizationService::fetch_blocks(
     const FetchBlocksRequest& request, const RpcServer::Peer& peer) {
   const RequestTarget target = EVAC_CO_TRY(co_await admit_request(shard_, request.header));
-  EVAC_CO_TRY(validate_priority(request.priority));
   const bool is_staged = request.batch_id != 0;
+  // A resolution reads for a client, without the buffers of copies.
+  if (is_staged || request.priority != IoPriority::client) {
+    EVAC_CO_TRY(validate_priority(request.priority));
+  }
   const size_t maximum_count =
       is_staged ? BufferBudget::kBatchBlocks : FetchBlocksRequest::kMaximumUnstagedBlocks;
   if (request.indices.size() > maximum_count) {

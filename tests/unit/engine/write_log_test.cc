@@ -437,6 +437,22 @@ TEST_F(WriteLogTest, RetryOfAnIncompleteWriteEndsWithItsMark) {
   EXPECT_EQ(get_info(0).version, Version{});
 }
 
+TEST_F(WriteLogTest, RepetitionOfALoggedVersionNeedsNoDestaging) {
+  for (const uint64_t counter : {5, 6}) ASSERT_TRUE(write(0, make_data_block(0, counter)));
+  const uint64_t direct_count = get_statistics(0).direct_write_count;
+  // A read's write-back can follow a later write, and a retry can have further blocks.
+  ASSERT_TRUE(write(0, make_data_block(0, 5)));
+  ASSERT_TRUE(runtime.run(get_store().write_blocks(make_extent(0),
+                                                   {make_data_block(0, 6), make_data_block(1, 6)},
+                                                   IoPriority::client, SpaceClass::client)));
+  EXPECT_EQ(get_statistics(0).direct_write_count, direct_count);
+  EXPECT_EQ(get_statistics(0).dirty_block_count, 2);
+  restart();
+  for (const uint32_t index : {0, 1}) {
+    EXPECT_EQ(get_info(index).version, make_data_block(index, 6).version);
+  }
+}
+
 TEST_F(WriteLogTest, LimitOfFramesDelaysWritersWithoutBypass) {
   options.maximum_frame_count = 16;
   restart();

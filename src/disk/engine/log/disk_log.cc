@@ -168,18 +168,26 @@ Task<Result<void>> DiskLog::write_client_blocks(ExtentId extent, std::vector<Blo
     while (has_same_frame(extent, blocks, FrameState::incomplete)) co_await write_ended_.wait();
     if (barrier.is_dropped) co_return make_drop_error(extent);
   }
-  const auto is_logged = [&](const Block& block) {
-    const Frame* const frame = writes_.find_visible_frame({extent, block.index});
-    return frame != nullptr && frame->block.version == block.version &&
-           to_text(frame->block.data.get_span()) == to_text(block.data.get_span());
-  };
-  if (!is_overdue() && std::ranges::all_of(blocks, is_logged)) co_return {};
+  // A repetition would wait for the destaging of its frame, and force a round for it.
+  if (!is_overdue()) {
+    std::erase_if(blocks, std::bind_front(&DiskLog::is_logged, this, extent));
+    if (blocks.empty()) co_return {};
+  }
   const uint64_t first_number = writes_.get_end_number();
   if (!add_frames(extent, blocks, space_class)) {
     co_return co_await write_directly(extent, std::move(blocks), space_class);
   }
   co_return co_await run_shielded(tasks_,
                                   log_frames(first_number, writes_.get_end_number(), space_class));
+}
+
+bool DiskLog::is_logged(ExtentId extent, const Block& block) const {
+  const Frame* const visible = writes_.find_visible_frame({extent, block.index});
+  return std::ranges::any_of(writes_.get_frames(), [&](const Frame& frame) {
+    return frame.block.version == block.version && frame.block.index == block.index &&
+           frame.extent == extent && (frame.state == FrameState::logged || &frame == visible) &&
+           to_text(frame.block.data.get_span()) == to_text(block.data.get_span());
+  });
 }
 
 bool DiskLog::has_same_frame(ExtentId extent, std::span<const Block> blocks,

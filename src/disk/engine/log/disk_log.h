@@ -73,6 +73,8 @@ class DiskLog {
   /// Returns false, and reserves nothing, if the write must be direct.
   bool add_frames(ExtentId extent, std::span<const Block> blocks, SpaceClass space_class);
   bool can_log_block(BlockKey key, const Block& block) const;
+  /// True if a marked frame has the version and the contents of `block`.
+  bool is_logged(ExtentId extent, const Block& block) const;
   /// True if a frame has the version of one of `blocks`, and `state` if that is given.
   bool has_same_frame(ExtentId extent, std::span<const Block> blocks,
                       std::optional<FrameState> state = {}) const;
