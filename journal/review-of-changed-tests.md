@@ -104,5 +104,6 @@ An independent tester (a model) found these. They were restored by a developer (
 | The waits for a ring and for a disk | An hour | The first is that of production for a host that hangs, and the second no longer exists. |
 | `HungDiskNeitherPinsRingNorLosesItsFrames` | 800 of 999 writes were logged. | All are. |
 | `RejoinBeforeUpgradeTest` | Lost its variant with a version floor | It has it for both old formats. |
-| `DrainDoesNotSpreadAWriteThatOnlyOneReplicaHolds` | Inverted, because a synchronization now copies an undecided write | Not restorable. `DrainAfterDecisionTest` requires that a drain spreads no write that a read has discarded. |
-| Two dead disks that form a short set | One returned at once. | It still returns, since the extent waits by design, but only after 10 s and with a critical status. |
+| `DrainDoesNotSpreadAWriteThatOnlyOneReplicaHolds` | Inverted, because a synchronization now copies an undecided write | Not restorable for a write of unknown outcome, which may take effect. `DrainAfterRefusalTest` requires the former result for a write that was refused, with a drain of each member. `DrainAfterDecisionTest` does so for one that a read has discarded. |
+| Two dead disks that form a short set | One returned at once. | Both stay dead until the faults have ended, and the status must be critical. If the third member has the same versions and the run has no snapshots, the operator accepts the loss, no disk returns, and every check applies. Otherwise one returns, because the loss could undo a read. |
+| `--expect-timeout` | It excused a write's timeout at 2 s and 30 s too, for seed 500000111. | Only at 0.3 s. That seed showed [two faults](bugs/seed-500000111-doubtful-reads-delay-writes.md). |

@@ -170,6 +170,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [The library aborted its process at the limit of threads](client-15-thread-limit.md)
 - [The library crashed in an exit handler, failed a submitted write, and kept a dead client's volume](hosts-5-library-lifetimes.md)
 - [With TLS, the library crashed its process at exit and deadlocked a forked child](client-2-9-library-exit-and-fork.md)
+- [Doubtful reads delayed writes for seconds](seed-500000111-doubtful-reads-delay-writes.md)
 - [Writes timed out in a burst on healthy hard disks](journal-7-write-timeout-in-burst.md)
 
 ## Disk engine

@@ -10,6 +10,9 @@
 block; see [ballots](journal-1-takeover-read-inversion.md). The check is made when the block is stored, because Spin
 shows that checking the plan is too early.
 
-**Test.** `TakeoverTest.DrainDoesNotSpreadAWriteThatOnlyOneReplicaHolds`.
+Since [witnesses](../synchronization-with-witnesses.md), a copy stores a fenced version too. A writer therefore has the block settled
+before it reports a refusal.
+
+**Test.** `DrainAfterRefusalTest`.
 
 **Cost.** One comparison of the tables for each copied block of an earlier generation.

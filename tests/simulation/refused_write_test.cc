@@ -37,6 +37,40 @@ class RefusedWriteTest : public ScriptedTakeoverTest {
         });
   }
 
+  /// Lets only the holder store a write of the fenced `owner`, and leaves its peers cut off from
+  /// it.
+  Task<Result<void>> refuse_write_of_lagging_replica(VolumeClient& gateway, Connection owner) {
+    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+    // Only the fenced gateway reaches this server.
+    for (const auto* machines : {&cluster.get_controllers(), &cluster.get_servers()}) {
+      for (const Machine& machine : *machines) {
+        if (&machine != &get_holder())
+          fabric.block_link(machine.get_host(), get_holder().get_host());
+      }
+    }
+    co_await fence_from_another_host();
+    // The others answer only after the query for a fence has timed out.
+    const std::array others = {entry.current[1], entry.current[2]};
+    for (const DiskId disk : others) fabric.block_link(get_server(disk).get_host(), "client");
+    std::optional<std::string> refusal;
+    TaskScope write;
+    write.spawn(internal::store_result(get_refusal(owner), refusal));
+    co_await sleep_for(260ms);
+    const auto stored = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0]));
+    EXPECT_EQ(stored.block.version.minor, 2);
+    for (const DiskId disk : others) fabric.unblock_link(get_server(disk).get_host(), "client");
+    reconnect_controllers();
+    co_await write.join();
+    EXPECT_THAT(*refusal, testing::HasSubstr("refused"));
+    co_return {};
+  }
+
+  void reconnect_holder() {
+    for (const Machine& server : cluster.get_servers()) {
+      if (&server != &get_holder()) fabric.unblock_link(server.get_host(), get_holder().get_host());
+    }
+  }
+
   static std::optional<ErrorCode> get_error_code(const Result<void>& result) {
     return result ? std::nullopt : std::optional(result.error().code);
   }
@@ -76,34 +110,31 @@ TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefu
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");
     const Connection reader = co_await connect(other, "b", true);
-    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
-    // Only the fenced gateway reaches this server.
-    for (const auto* machines : {&cluster.get_controllers(), &cluster.get_servers()}) {
-      for (const Machine& machine : *machines) {
-        if (&machine != &get_holder())
-          fabric.block_link(machine.get_host(), get_holder().get_host());
-      }
-    }
-    co_await fence_from_another_host();
-    // The others answer only after the query for a fence has timed out.
-    const std::array others = {entry.current[1], entry.current[2]};
-    for (const DiskId disk : others) fabric.block_link(get_server(disk).get_host(), "client");
-    std::optional<std::string> refusal;
-    TaskScope write;
-    write.spawn(internal::store_result(get_refusal(owner), refusal));
-    co_await sleep_for(260ms);
-    const auto stored = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0]));
-    EXPECT_EQ(stored.block.version.minor, 2);
-    for (const DiskId disk : others) fabric.unblock_link(get_server(disk).get_host(), "client");
-    reconnect_controllers();
-    co_await write.join();
-    EXPECT_THAT(*refusal, testing::HasSubstr("refused"));
-
+    EVAC_CO_TRY(co_await refuse_write_of_lagging_replica(gateway, owner));
     get_server(entry.current[1]).stop_process(StopKind::kill);
-    for (const Machine& server : cluster.get_servers()) {
-      if (&server != &get_holder()) fabric.unblock_link(server.get_host(), get_holder().get_host());
-    }
+    reconnect_holder();
     co_await expect_reads(reader, 1);
+    co_return {};
+  });
+}
+
+/// The parameter is the index of the drained member.
+class DrainAfterRefusalTest : public RefusedWriteTest,
+                              public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, DrainAfterRefusalTest, testing::Values(0, 1, 2));
+
+TEST_P(DrainAfterRefusalTest, SpreadsNoRefusedWriteThatOnlyOneReplicaHolds) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await refuse_write_of_lagging_replica(gateway, owner));
+    reconnect_holder();
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.unblock_link(controller.get_host(), get_holder().get_host());
+    }
+    // No read decides the block before the drain has copied it.
+    EVAC_CO_TRY(co_await drain_disk(other, entry.current[GetParam()]));
+    co_await expect_reads(co_await connect(other, "b", true), 1);
     co_return {};
   });
 }

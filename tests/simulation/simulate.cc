@@ -54,13 +54,9 @@ void report_failed_seed(Progress& progress, uint64_t seed, std::string_view mess
 }
 
 /// The symptom of the open bug journal/bugs/journal-7-write-timeout-in-burst.md.
-bool is_write_timeout(std::string_view failure) {
-  return failure.contains("request failed: ") && failure.contains("is_write=true") &&
-         failure.contains("io_timeout=");
-}
-
 bool is_short_write_timeout(std::string_view failure) {
-  return is_write_timeout(failure) && failure.contains("io_timeout=0.3s");
+  return failure.contains("request failed: ") && failure.contains("is_write=true") &&
+         failure.contains("io_timeout=0.3s");
 }
 
 void run_seed(const Options& options, Progress& progress, uint64_t seed) {
@@ -83,7 +79,8 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   progress.virtual_milliseconds += result.virtual_milliseconds;
   if (!result.failure) {
     ++progress.passed_count;
-  } else if (options.expected_timeout_seeds.contains(seed) && is_write_timeout(*result.failure)) {
+  } else if (options.expected_timeout_seeds.contains(seed) &&
+             is_short_write_timeout(*result.failure)) {
     fmt::print("XFAIL seed={} {}\n", seed, *result.failure);
   } else {
     report_failed_seed(progress, seed, *result.failure);
@@ -158,7 +155,7 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.maximum_failures, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
   app.add_option("--expect-timeout", options.expected_timeout_seeds,
-                 "Seeds in which a write is expected to exceed its io_timeout");
+                 "Seeds in which a write is expected to exceed io_timeout=0.3s");
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare the trace hashes");
   app.add_flag("--verbose", options.is_verbose, "Log every request, fault and map change");

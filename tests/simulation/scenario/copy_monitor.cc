@@ -99,6 +99,21 @@ bool CopyMonitor::is_fully_replicated() {
   return true;
 }
 
+bool CopyMonitor::has_surviving_versions(ExtentId extent) const {
+  for (const auto& [address, block] : blocks_) {
+    if (address.extent != extent) continue;
+    Version lost_version;
+    Version surviving_version;
+    for (const DiskId id : map_.find_entry(extent)->get_members()) {
+      const DiskContents& disk = disks_.at(map_.get_disks().at(id).uuid);
+      Version& version = disk.is_lost ? lost_version : surviving_version;
+      version = std::max(version, get_durable_version(disk, address));
+    }
+    if (lost_version != surviving_version) return false;
+  }
+  return true;
+}
+
 void CopyMonitor::clear_exemptions() {
   for (auto& [uuid, disk] : disks_) disk.exempt_versions.reset();
   faulty_log_hosts_.clear();

@@ -1,24 +1,13 @@
 #include "simulation/scenario/disk_faults.h"
 
 #include "protocol/admin_messages.h"
+#include "simulation/scenario/short_set_loss.h"
 #include "support/journal_damage.h"
 
 namespace evac::simulation {
 namespace {
 
 constexpr Duration kDiskPollInterval = 250ms;
-/// The extent of a lost short set is checked for this long before a disk returns.
-constexpr Duration kShortSetWaitTime = 10s;
-
-bool has_lost_short_set(const MapState& map) {
-  const auto is_lost_short_set = [&](const DiskList& disks) {
-    return disks.size() < kReplicaCount &&
-           std::ranges::all_of(disks, [&](DiskId disk) { return map.find_disk(disk)->is_lost(); });
-  };
-  return std::ranges::any_of(map.get_moving_extents(), [&](ExtentId extent) {
-    return std::ranges::any_of(map.find_entry(extent)->get_saving_sets(), is_lost_short_set);
-  });
-}
 
 }  // namespace
 
@@ -170,14 +159,8 @@ Task<void> DiskFaults::kill_targets(std::vector<Target> targets) {
     testbed_.cluster.inject_faults(*target.slot, {.fail = true});
   }
   for (const Target& target : targets) co_await wait_until_recorded(target, true);
-  // The extent of such a set waits for one of its disks, or for an operator to accept a loss.
-  if (has_lost_short_set(testbed_.map) && co_await is_short_set_awaited()) {
-    const Target returning = targets.back();
-    targets.pop_back();
-    co_await process_faults_.sleep_for_fault();
-    log_message(LogLevel::debug, "returning {} for a short set", returning.record.id);
-    co_await restart_server(returning, [&] { returning.slot->faults.is_dead = false; });
-  }
+  // Such an extent waits for the operator, who can need one of the disks.
+  if (!list_lost_short_sets(testbed_).empty()) targets.clear();
   for (const Target& target : targets) {
     if (simulator_.get_random().draw_bool(0.5)) continue;
     co_await process_faults_.sleep_for_fault();
@@ -185,22 +168,6 @@ Task<void> DiskFaults::kill_targets(std::vector<Target> targets) {
     co_await restart_server(target, [&] { testbed_.cluster.replace_disk(*target.slot); });
   }
   co_await wait_until_healthy();
-}
-
-Task<bool> DiskFaults::is_short_set_awaited() {
-  co_await sleep_for(kShortSetWaitTime);
-  while (has_lost_short_set(testbed_.map)) {
-    const Revision revision = testbed_.database.get_revision();
-    const Result<ClusterStatus> status = co_await controllers_.call(GetStatusRequest{});
-    if (status && status->revision >= revision && has_lost_short_set(testbed_.map)) {
-      if (status->health != ClusterHealth::critical) {
-        simulator_.report_failure("health is not critical although a short set is lost");
-      }
-      co_return true;
-    }
-    co_await sleep_for(kDiskPollInterval);
-  }
-  co_return false;
 }
 
 Task<void> DiskFaults::restart_server(const Target& target, std::function<void()> change_disk) {

@@ -41,8 +41,6 @@ class DiskFaults {
   /// Chooses up to `count` different, registered disks that are alive.
   std::vector<Target> draw_targets(size_t count);
   Task<void> kill_targets(std::vector<Target> targets);
-  /// Returns true if a short set stays lost, which the status must then report.
-  Task<bool> is_short_set_awaited();
   /// Stops the server, calls `change_disk`, and restarts the server a while later.
   Task<void> restart_server(const Target& target, std::function<void()> change_disk);
   Task<void> hold_confirmed_failure(const Target& target);

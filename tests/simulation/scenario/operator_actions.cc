@@ -1,6 +1,7 @@
 #include "simulation/scenario/operator_actions.h"
 
 #include "protocol/storage_messages.h"
+#include "simulation/scenario/short_set_loss.h"
 
 namespace evac::simulation {
 namespace {
@@ -98,15 +99,16 @@ Task<void> OperatorActions::restore_cluster_health() {
   for (TestVolume& volume : testbed_.workload.get_volumes()) {
     if (volume.is_deleted) co_await delete_volume(volume);
   }
+  co_await resolve_lost_short_sets(testbed_, controllers_);
   std::set<std::string> usable_racks;
   for (const auto& [id, disk] : testbed_.map.get_disks()) {
     // An offline disk returns by itself.
-    if (disk.has_capacity() && !disk.is_flagged()) usable_racks.insert(disk.rack);
+    if (is_data_disk(disk) && !disk.is_lost() && !disk.is_flagged()) usable_racks.insert(disk.rack);
   }
   for (const AddedDisk& disk : std::vector(unconfirmed_disks_)) co_await send_addition(disk);
   if (usable_racks.size() >= kReplicaCount) co_return;
   const DiskId id = draw_disk(
-      [&](const auto& disk) { return !disk.is_log_device && !usable_racks.contains(disk.rack); });
+      [&](const auto& disk) { return is_data_disk(disk) && !usable_racks.contains(disk.rack); });
   if (id == DiskId::none) co_return co_await add_disk_to_empty_rack(usable_racks);
   const DiskRecord& disk = testbed_.map.get_disks().at(id);
   co_await (disk.is_lost() || simulator_.get_random().draw_bool(0.3)
@@ -121,7 +123,7 @@ Task<void> OperatorActions::add_disk_to_empty_rack(std::set<std::string> usable_
   for (const DiskSlot& slot : testbed_.cluster.get_slots()) {
     const DiskRecord* record = testbed_.find_record(slot);
     const bool is_removed = record != nullptr && record->presence == DiskPresence::removed;
-    if (!is_removed && !slot.faults.is_dead && !(record != nullptr && record->is_log_device))
+    if (!is_removed && !slot.faults.is_dead && (record == nullptr || is_data_disk(*record)))
       excluded_racks.insert(testbed_.cluster.get_rack(slot.server_index));
   }
   for (const DiskSlot& slot : testbed_.cluster.get_slots()) {
@@ -129,6 +131,10 @@ Task<void> OperatorActions::add_disk_to_empty_rack(std::set<std::string> usable_
     co_return co_await add_disk(
         SimulatedCluster::get_shard_address(testbed_.get_server(slot).get_host(), 0));
   }
+}
+
+bool OperatorActions::is_data_disk(const DiskRecord& disk) const {
+  return !disk.is_log_device && (!testbed_.plan.layout.has_flash || disk.kind == DiskKind::hdd);
 }
 
 Task<void> OperatorActions::change_disks(DiskAction action, std::vector<DiskId> disks) {

@@ -21,8 +21,8 @@ class OperatorActions {
   /// Runs random actions until it is cancelled. They may fail.
   Task<void> run_random_actions();
   /// Does one step of what a cluster needs from its operator to become healthy: resumes the
-  /// evacuation, deletes the filler volume, repeats requests whose outcome is unknown, and provides
-  /// three racks that have a usable disk.
+  /// evacuation, deletes the filler volume, repeats requests whose outcome is unknown, resolves
+  /// the loss of a short set, and provides three racks that have a usable disk.
   Task<void> restore_cluster_health();
 
  private:
@@ -36,6 +36,8 @@ class OperatorActions {
   Task<void> add_disk(std::string address);
   Task<void> send_addition(AddedDisk disk);
   Task<void> delete_volume(TestVolume& volume);
+  /// False also for a disk that a swap has moved to the slot of a flash device, where it is an SSD.
+  bool is_data_disk(const DiskRecord& disk) const;
   DiskId draw_disk(const std::function<bool(const DiskRecord&)>& is_eligible);
 
   Testbed& testbed_;

@@ -1,0 +1,68 @@
+#include "simulation/scenario/short_set_loss.h"
+
+#include "protocol/admin_messages.h"
+#include "protocol/loss_messages.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr Duration kAcceptanceTimeout = 5s;
+
+/// Returns null unless the disk is dead, and recorded as lost.
+DiskSlot* find_dead_slot(Testbed& testbed, DiskId disk) {
+  for (DiskSlot& slot : testbed.cluster.get_slots()) {
+    const DiskRecord* const record = slot.faults.is_dead ? testbed.find_record(slot) : nullptr;
+    if (record != nullptr && record->id == disk && record->is_lost()) return &slot;
+  }
+  return nullptr;
+}
+
+/// Returns null unless both disks of a short set of `extent` are dead.
+DiskSlot* find_slot_of_lost_short_set(Testbed& testbed, ExtentId extent) {
+  for (const DiskList& disks : testbed.map.find_entry(extent)->get_saving_sets()) {
+    if (disks.size() < kReplicaCount && find_dead_slot(testbed, disks.front()) != nullptr) {
+      if (DiskSlot* const slot = find_dead_slot(testbed, disks.back())) return slot;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+std::vector<ExtentId> list_lost_short_sets(Testbed& testbed) {
+  std::vector<ExtentId> extents;
+  for (const ExtentId extent : testbed.map.get_moving_extents()) {
+    const VolumeRecord* const volume = testbed.map.find_volume(extent.volume);
+    if (volume != nullptr && volume->state != VolumeState::deleting &&
+        find_slot_of_lost_short_set(testbed, extent) != nullptr) {
+      extents.push_back(extent);
+    }
+  }
+  return extents;
+}
+
+Task<void> resolve_lost_short_sets(Testbed& testbed, ControllerClient& controllers) {
+  if (list_lost_short_sets(testbed).empty()) co_return;
+  const Revision revision = testbed.database.get_revision();
+  const Result<ClusterStatus> status = co_await controllers.call(GetStatusRequest{});
+  const std::vector<ExtentId> extents = list_lost_short_sets(testbed);
+  if (!status || status->revision < revision || extents.empty()) co_return;
+  if (status->health != ClusterHealth::critical) {
+    testbed.simulator.report_failure("health is not critical although a short set is lost");
+  }
+  const ExtentId extent = extents.front();
+  // An accepted loss marks the volume's snapshots as damaged.
+  if (testbed.plan.maximum_snapshot_count == 0 && testbed.monitor.has_surviving_versions(extent)) {
+    log_message(LogLevel::debug, "operator: accepting the loss of extent={}", extent);
+    std::ignore = co_await controllers.call(AcceptLossRequest{extent.volume, {extent.index}},
+                                            kAcceptanceTimeout);
+    co_return;
+  }
+  log_message(LogLevel::debug, "operator: returning a disk of extent={}", extent);
+  DiskSlot& slot = *find_slot_of_lost_short_set(testbed, extent);
+  testbed.get_server(slot).stop_process(StopKind::kill);
+  slot.faults.is_dead = false;
+  testbed.get_server(slot).start_process();
+}
+
+}  // namespace evac::simulation
