@@ -127,8 +127,6 @@ Deleting those snapshots would break locks, and give up all their other extents.
 list the lost extents, and the replicas, which get that list with their new entries, fail the reads. `SnapshotLossTest` covers both ways to accept a loss.
 A secondary whose last snapshot is damaged gets no pull, so its planned promotion is refused until the source has another one.
 
-**Open:** `disk accept-salvage` on all three members undoes trims in snapshots too, and marks nothing. The command goes to a disk's server, which does not know which extents it decides.
-Marking all of the disk's extents as lost would be worse: the command also follows moved disks and late flash devices, which lose nothing, and the mark would make their snapshots unreadable for ever.
-A fix needs a mark that only forbids the use as a base. Until then the command prints a warning.
+An accepted salvage [needs the same mark](bugs/snapshots-salvage-undoes-trims.md).
 
 Left out: shared volumes, whose failed writes nothing settles; copy-on-write clones; instant revert; synchronous mirroring; automatic failover.

@@ -14,10 +14,17 @@ rebuild had started a new one.
 
 **Cost.** None, apart from more returning disks that ask for a reconciliation.
 
-## Open: a zeroing in an empty extent
+## A zeroing in an empty extent
 
 One of about 150 seeds of that sequence still failed. Both histories had grown the volume. The later one only zeroed a block of the new extent, which leaves no version in a hole, and
-the earlier one was then rebuilt, which gave it the higher epoch. A copy without data is no evidence of a divergence, so the block has the earlier history's data again.
+the earlier one was then rebuilt, which gave it the higher epoch. A copy without data is no evidence of a divergence, so the block had the earlier history's data again.
 
-Counting every empty copy of a rebuilt map as diverged would end that. It also leaves more extents unconfirmed, and disks would have to keep empty copies; it was not tried.
-`ZeroingOfAnEmptyExtentSurvivesARebuildOfTheOtherHistory` is expected to fail.
+| Option | Result |
+|---|---|
+| Count every empty copy of a rebuilt map as diverged | Rejected by reasoning. Extents that neither history has touched would become unconfirmed, and disks would have to keep and report empty copies. |
+| Store a record for the first zeroing of any empty extent | Rejected by reasoning. The discard of `mkfs` would leave a record in each of up to a million extents of a thin volume. |
+| Do that only under an entry with origins | Chosen. The copy then has data, and the existing rules keep it and find the two histories. |
+
+**Tests.** `AlternatingRecoveryTest.ZeroingOfAnEmptyExtentSurvives*`, for a further rebuild and for disks that return to a serving map. The planted bug `zeroing_leaves_rebuilt_copy_empty` removes the fix.
+
+**Cost.** After a rebuild or an accepted loss, one write and one trim record for each empty extent that a client zeroes.

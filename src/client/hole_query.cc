@@ -61,6 +61,7 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, const ReadView& vi
   for (const auto& [disk, table] : tables.get_tables()) {
     holes.is_fenced |= table.response.is_fenced;
     holes.is_index_filling |= table.response.is_index_filling;
+    holes.has_empty_rebuilt_copy |= !entry.origins.empty() && table.response.summary.digest == 0;
   }
   const std::vector<uint32_t> bounds =
       list_segment_bounds(tables, first_index, first_index + count);

@@ -18,6 +18,9 @@ struct HoleMap {
   bool is_fenced = false;
   /// StoreUsage::is_index_filling of any replica that answered.
   bool is_index_filling = false;
+  /// The extent's entry was rebuilt, and a replica that answered stores nothing of the extent. A
+  /// reconciliation would merge that copy with another history, as if it had no writes.
+  bool has_empty_rebuilt_copy = false;
 };
 
 /// One attempt, at one epoch, to find the holes among `count` blocks from `first_index`.

@@ -175,8 +175,9 @@ Task<Result<void>> revert_to_snapshot(
     // The volume would stay partial.
     if (volume.layers.has_loss(snapshot.limit)) {
       co_return make_error(ErrorCode::corrupt,
-                           "snapshot '{}/{}' lacks the data that `evac volume accept-loss` has "
-                           "given up; restore a backup, or copy the other ranges from its export",
+                           "snapshot '{}/{}' lacks the data that `evac volume accept-loss` or "
+                           "`evac disk accept-salvage` has given up; restore a backup, or copy the "
+                           "other ranges from its export",
                            volume.name, snapshot_name);
     }
     const Uuid uuid = snapshot.uuid;

@@ -157,7 +157,8 @@ Task<Result<ZeroedBlocks>> VolumeWriter::find_zeroed_blocks(ExtentRange range) {
   }
   // A fence needs only one member of the write set, which a write reaches and a read quorum can
   // miss.
-  if (!holes.has_all_answers && std::ranges::count(is_zeroed, false) == 0) is_zeroed[0] = false;
+  const bool needs_write = !holes.has_all_answers || holes.has_empty_rebuilt_copy;
+  if (needs_write && std::ranges::count(is_zeroed, false) == 0) is_zeroed[0] = false;
   co_return ZeroedBlocks{std::move(is_zeroed), std::move(permit)};
 }
 

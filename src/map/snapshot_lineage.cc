@@ -36,12 +36,13 @@ void merge_missed_snapshots(VolumeRecord& volume, const VolumeRecord& copy,
   if (!has_had_writer && copy.layers.head > volume.layers.head) {
     abandon_snapshot_creation(volume);
     for (const SnapshotRecord& snapshot : list_ready_snapshots(copy)) {
-      if (snapshot.limit < volume.layers.head || copy.layers.has_loss(snapshot.limit)) continue;
+      if (snapshot.limit < volume.layers.head) continue;
       volume.layers.boundaries.push_back({snapshot.limit, SnapshotState::ready});
       volume.snapshots.records.push_back(snapshot);
     }
     volume.layers.head = copy.layers.head;
   }
+  volume.layers.merge_losses(copy.layers);
   if (copy.snapshots.settings_revision > volume.snapshots.settings_revision) {
     volume.snapshots.settings_revision = copy.snapshots.settings_revision;
     volume.snapshots.group = copy.snapshots.group;

@@ -27,6 +27,18 @@ bool VolumeLayers::record_loss(uint32_t extent_index) {
   return true;
 }
 
+void VolumeLayers::merge_losses(const VolumeLayers& other) {
+  for (const ExtentLoss& loss : other.losses) {
+    const auto known = std::ranges::find(losses, loss.extent_index, &ExtentLoss::extent_index);
+    if (known == losses.end()) {
+      losses.push_back(loss);
+    } else {
+      known->layer = std::max(known->layer, loss.layer);
+    }
+  }
+  erase_unused_losses();
+}
+
 bool VolumeLayers::has_loss(Layer limit, std::optional<uint32_t> extent_index) const {
   return std::ranges::any_of(losses, [&](const ExtentLoss& loss) {
     return limit < loss.layer && extent_index.value_or(loss.extent_index) == loss.extent_index;

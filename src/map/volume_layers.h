@@ -22,7 +22,8 @@ struct Boundary {
   SnapshotState state = SnapshotState::pending;
 };
 
-/// An extent whose loss an operator has accepted, so the snapshots below `layer` lack its blocks.
+/// An extent whose loss or salvage an operator has accepted, so the snapshots below `layer` lack
+/// its blocks.
 struct ExtentLoss {
   static constexpr size_t kPositionalFieldCount = 2;
 
@@ -51,6 +52,8 @@ struct VolumeLayers {
 
   /// Marks the extent as lost in all present snapshots. Returns false if that changes nothing.
   bool record_loss(uint32_t extent_index);
+  /// Adds the losses that another history of the volume has recorded.
+  void merge_losses(const VolumeLayers& other);
   /// True if the snapshot of `limit` has lost the extent, or any extent without `extent_index`.
   bool has_loss(Layer limit, std::optional<uint32_t> extent_index = {}) const;
   /// Call it after removing boundaries.

@@ -31,4 +31,20 @@ struct AcceptLossRequest {
   std::optional<VolumeReference> reference;
 };
 
+/// Marks extents as lost in the present snapshots of their volume, before a shard serves salvaged
+/// blocks of them that no other member can confirm.
+struct RecordSalvageRequest {
+  static constexpr Method kMethod = Method::record_salvage;
+  struct Response {
+    /// The map has the marks at this revision.
+    Revision revision = Revision::none;
+  };
+
+  VolumeId volume = VolumeId::none;
+  /// The disk's replicas that cannot be verified.
+  std::vector<uint32_t> unverified_indices;
+  /// The disk's copies without a replica. Only those of unconfirmed extents count.
+  std::vector<uint32_t> unassigned_indices;
+};
+
 }  // namespace evac

@@ -52,6 +52,7 @@ enum class Method : uint16_t {
   record_disk_key = 152,
   raise_fence = 140,
   relay_table = 145,
+  record_salvage = 146,
   watch_revocations = 160,
   report_process = 170,
   append_audit = 171,

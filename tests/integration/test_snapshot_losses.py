@@ -2,6 +2,7 @@
 
 import os
 
+import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE, KIB, MIB
@@ -9,10 +10,6 @@ from harness.polling import wait_until
 from snapshot_data import change_volume, connect_snapshot, get_error
 from test_mirroring import SMALL_CLUSTER, wait_for_pull
 from volume_data import assert_contents, create_filled_volume
-
-
-class SnapshotChanged(Exception):
-    pass
 
 
 def test_secondary_that_has_lost_an_extent_is_promoted_only_after_another_pull(start_cluster):
@@ -35,8 +32,7 @@ def test_secondary_that_has_lost_an_extent_is_promoted_only_after_another_pull(s
     assert_contents(second.connect("scans"), contents)
 
 
-@pytest.mark.xfail(raises=SnapshotChanged, strict=True, reason="a known issue")
-def test_snapshot_keeps_its_trims_after_the_salvage_of_all_members(start_cluster):
+def test_salvage_of_all_members_damages_the_earlier_snapshots(start_cluster):
     cluster = start_cluster(disks_per_server=1, **SMALL_CLUSTER)
     contents = create_filled_volume(cluster, "scans", MIB)
     cluster.run("snapshot", "create", "scans/filled")
@@ -49,8 +45,12 @@ def test_snapshot_keeps_its_trims_after_the_salvage_of_all_members(start_cluster
             os.pwrite(disk_file.fileno(), os.urandom(2 * MIB), 8 * KIB)
     for name in names:
         cluster.start_process(name)
-    for disk in disks:
-        command = ["disk", "accept-salvage", disk["id"]]
-        wait_until(lambda: cluster.run(*command, expected_status=None).returncode == 0, "a salvage")
-    if connect_snapshot(cluster, "scans/trimmed").pread(BLOCK_SIZE, 0) != bytes(BLOCK_SIZE):
-        raise SnapshotChanged
+    command = ["disk", "accept-salvage", disks[0]["id"]]
+    wait_until(lambda: cluster.run(*command, expected_status=None).returncode == 0, "a salvage")
+    assert [row["state"] for row in cluster.run_json("snapshot", "list")] == ["damaged"] * 2
+    with pytest.raises(nbd.Error, match="Input/output error"):
+        connect_snapshot(cluster, "scans/trimmed").pread(BLOCK_SIZE, 0)
+    head = cluster.connect("scans").pread(MIB, 0)
+    assert head[BLOCK_SIZE:] == contents[BLOCK_SIZE:]
+    cluster.run("snapshot", "create", "scans/salvaged")
+    assert_contents(connect_snapshot(cluster, "scans/salvaged"), head)

@@ -30,13 +30,19 @@ def list_disk_incidents(cluster):
             if event["disk"] in disk_ids and event["kind"] in ("failed", "offline", "flagged")]
 
 
-def create_logged_volume(cluster):
+def create_logged_volume(cluster, has_snapshot=False):
     """Returns the contents of a volume whose latest writes all servers have just logged."""
     contents = bytearray(create_filled_volume(cluster, "volume", 16 * MIB))
+    if has_snapshot:
+        cluster.run("snapshot", "create", "volume/filled")
     handle = cluster.connect("volume")
     overwrite_until_logged(cluster, handle, contents, CHANGED_BLOCK_COUNT,
                            cluster.list_process_names("storage"))
     return handle, contents
+
+
+def list_snapshot_states(cluster):
+    return [row["state"] for row in cluster.run_json("snapshot", "list")]
 
 
 def list_waiting_disks(cluster):
@@ -192,7 +198,7 @@ def test_map_is_rebuilt_with_its_flash_devices_after_a_crash(start_cluster):
 def test_loss_of_all_flash_devices_in_a_crash_blocks_reads_until_accept_salvage(start_cluster):
     cluster = start_cluster(**FLASH_OPTIONS | THREE_SERVERS)
     devices, servers = list_flash_devices(cluster), cluster.list_process_names("storage")
-    handle, contents = create_logged_volume(cluster)
+    handle, contents = create_logged_volume(cluster, has_snapshot=True)
     cluster.kill_processes(*servers)
     for device in devices:
         destroy_file(device["path"])
@@ -206,6 +212,7 @@ def test_loss_of_all_flash_devices_in_a_crash_blocks_reads_until_accept_salvage(
         assert cluster.get_status()["health"] == "critical"
         cluster.run("disk", "accept-salvage", "--force", *cluster.list_disk_ids())
         read.result()
+    assert list_snapshot_states(cluster) == ["damaged"]
     unchanged_offset = CHANGED_BLOCK_COUNT * BLOCK_SIZE
     assert_contents(handle, contents[unchanged_offset:], unchanged_offset)
     assert_three_copies(cluster)
@@ -215,7 +222,7 @@ def test_late_flash_devices_are_replayed_without_a_restart(start_cluster):
     cluster = start_cluster(**FLASH_OPTIONS | THREE_SERVERS)
     devices, servers = list_flash_devices(cluster), cluster.list_process_names("storage")
     paths = [Path(device["path"]) for device in devices]
-    _, contents = create_logged_volume(cluster)
+    _, contents = create_logged_volume(cluster, has_snapshot=True)
     cluster.kill_processes(*servers)
     for path in paths:
         # A server creates a missing file, but not its directory.
@@ -251,6 +258,7 @@ def test_late_flash_devices_are_replayed_without_a_restart(start_cluster):
         # A disk that its peers have verified meanwhile refuses the command.
         cluster.run("disk", "accept-salvage", disk_id, expected_status=None)
     assert_three_copies(cluster)
+    assert list_snapshot_states(cluster) == ["ready"]
     assert_contents(cluster.connect("volume"), contents)
 
 

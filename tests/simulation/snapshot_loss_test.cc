@@ -5,6 +5,7 @@
 #include "protocol/loss_messages.h"
 #include "protocol/snapshot_messages.h"
 #include "simulation/map_recovery_fixture.h"
+#include "support/journal_damage.h"
 
 namespace evac::simulation::snapshot_loss_test {
 namespace {
@@ -50,6 +51,54 @@ class SnapshotLossTest : public MapRecoveryTest {
     co_return {};
   }
 
+  void erase_journals(const std::vector<Machine*>& stopped_servers) {
+    for (const DiskSlot& slot : cluster.get_slots()) {
+      if (std::ranges::count(stopped_servers, &cluster.get_servers()[slot.server_index]) > 0) {
+        erase_journal(*slot.image);
+      }
+    }
+  }
+
+  /// Skips the disks that their peers have confirmed.
+  Task<Result<void>> accept_salvage(std::vector<Machine*> servers) {
+    RpcClientPool connections(*client_network);
+    const MapState state = load_map();
+    for (const Machine* server : servers) {
+      const DiskRecord& disk = *state.list_server_disks(server->get_host()).back();
+      AcceptSalvageRequest request;
+      request.header.disk = disk.id;
+      const auto result = co_await connections.get_client(disk.address).call(request);
+      if (!result && result.error().code != ErrorCode::conflict) EVAC_CO_TRY(result);
+    }
+    co_return {};
+  }
+
+  size_t count_extents_on(const std::vector<Machine*>& servers) {
+    size_t extent_count = 0;
+    for (uint32_t index = 0; index < kExtentCount; ++index) {
+      extent_count += std::ranges::is_permutation(list_members({id_, index}), servers) ? 1 : 0;
+    }
+    return extent_count;
+  }
+
+  /// Zeroes the head, and takes the snapshot "trimmed".
+  Task<Result<void>> create_trimmed_snapshot() {
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    EVAC_CO_TRY(co_await volume->write_zeroes(0, kExtentCount * kExtentSize));
+    const CreateSnapshotRequest request{"scans", "trimmed", get_random().draw_uuid()};
+    EVAC_CO_TRY(co_await call_controller(request, 2min));
+    co_return {};
+  }
+
+  Task<Result<void>> expect_failed_trimmed_extents(size_t lost_count) {
+    EVAC_CO_TRY(co_await wait_until_healthy());
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_values("scans/trimmed")),
+              (ValueCounts{{-1, lost_count}, {0, kExtentCount - lost_count}}));
+    EXPECT_FALSE(EVAC_CO_TRY(co_await count_values("scans")).contains(-1));
+    co_return {};
+  }
+
   VolumeId id_ = VolumeId::none;
   const Uuid base_{1, 1};
 };
@@ -88,6 +137,35 @@ TEST_F(SnapshotLossTest, LossThatIsAcceptedAfterARebuildDoesTheSame) {
     EVAC_CO_TRY(co_await call_controller(request));
     EVAC_CO_TRY(co_await change_disks(DiskAction::remove, members));
     co_return co_await expect_damaged_snapshot(lost.unconfirmed_indices.size());
+  });
+}
+
+TEST_F(SnapshotLossTest, AcceptedSalvageFailsOnlyTheExtentsThatItDecides) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_history());
+    EVAC_CO_TRY(co_await create_trimmed_snapshot());
+    const std::vector<Machine*> members = stop_members({id_, 0});
+    const size_t lost_count = count_extents_on(members);
+    erase_journals(members);
+    co_await start_servers(members);
+    EVAC_CO_TRY(co_await accept_salvage(members));
+    co_return co_await expect_failed_trimmed_extents(lost_count);
+  });
+}
+
+TEST_F(SnapshotLossTest, SalvageThatIsAcceptedAfterARebuildDoesTheSame) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_history());
+    EVAC_CO_TRY(co_await create_trimmed_snapshot());
+    const std::vector<Machine*> members = stop_members({id_, 0});
+    erase_journals(members);
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    co_await sleep_for(2 * kStartTime);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    const size_t lost_count = load_map().get_unconfirmed_extents().size();
+    EVAC_CO_TRY(co_await accept_salvage(members));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_failed_trimmed_extents(lost_count);
   });
 }
 

@@ -1,5 +1,4 @@
 #include "simulation/map_recovery_fixture.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::successive_recovery_test {
 namespace {
@@ -201,6 +200,19 @@ class AlternatingRecoveryTest : public MapRecoveryTest {
                                    : volume->write(offset, make_block(value)));
   }
 
+  /// The servers 2 to 4 write a block of a new extent, the others then zero it in their own empty
+  /// copy, and the map is rebuilt from the former.
+  Task<Result<ExtentId>> zero_extent_and_rebuild_other_history() {
+    const VolumeId id = EVAC_CO_TRY(co_await create_moved_volume());
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id, 2 * kExtentSize}));
+    EVAC_CO_TRY(co_await write_value(kExtentSize, 2));
+    EVAC_CO_TRY(co_await rebuild_from(list_servers({0, 1, 5})));
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id, 2 * kExtentSize}));
+    EVAC_CO_TRY(co_await write_value(kExtentSize, 0));
+    EVAC_CO_TRY(co_await rebuild_from(list_servers({2, 3, 4})));
+    co_return ExtentId{id, 1};
+  }
+
   Task<Result<bool>> is_unconfirmed_or_has_value(ExtentId extent, int value) {
     if (load_map().get_unconfirmed_extents().contains(extent)) co_return true;
     const auto client = create_client();
@@ -229,16 +241,19 @@ TEST_F(AlternatingRecoveryTest, ReusedIdOfAnEarlierJoinFreesNoCopy) {
 
 TEST_F(AlternatingRecoveryTest, ZeroingOfAnEmptyExtentSurvivesARebuildOfTheOtherHistory) {
   run_operator([&]() -> Task<Result<void>> {
-    const VolumeId id = EVAC_CO_TRY(co_await create_moved_volume());
-    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id, 2 * kExtentSize}));
-    EVAC_CO_TRY(co_await write_value(kExtentSize, 2));
-    EVAC_CO_TRY(co_await rebuild_from(list_servers({0, 1, 5})));
-    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id, 2 * kExtentSize}));
-    EVAC_CO_TRY(co_await write_value(kExtentSize, 0));
-    EVAC_CO_TRY(co_await rebuild_from(list_servers({2, 3, 4})));
+    const ExtentId extent = EVAC_CO_TRY(co_await zero_extent_and_rebuild_other_history());
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
-    const bool is_correct = EVAC_CO_TRY(co_await is_unconfirmed_or_has_value({id, 1}, 0));
-    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_correct));
+    EXPECT_TRUE(EVAC_CO_TRY(co_await is_unconfirmed_or_has_value(extent, 0)));
+    co_return {};
+  });
+}
+
+TEST_F(AlternatingRecoveryTest, ZeroingOfAnEmptyExtentSurvivesItsReturnToTheOtherHistory) {
+  run_operator([&]() -> Task<Result<void>> {
+    const ExtentId extent = EVAC_CO_TRY(co_await zero_extent_and_rebuild_other_history());
+    co_await start_servers(list_servers({0, 1, 5}));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+    EXPECT_TRUE(EVAC_CO_TRY(co_await is_unconfirmed_or_has_value(extent, 0)));
     co_return {};
   });
 }

@@ -73,6 +73,7 @@ Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& sta
 LossService::LossService(ControllerState& controller, RpcServer& server) : controller_(controller) {
   server.add_method(*this, &LossService::list_lost_extents);
   server.add_method(*this, &LossService::accept_loss);
+  server.add_method(*this, &LossService::record_salvage);
 }
 
 Task<Result<ListLostExtentsRequest::Response>> LossService::list_lost_extents(
@@ -136,6 +137,28 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
     EVAC_CO_TRY(co_await confirm_stored_losses(controller_, request.volume, indices));
   }
   co_return EmptyResponse{};
+}
+
+Task<Result<RecordSalvageRequest::Response>> LossService::record_salvage(
+    const RecordSalvageRequest& request, const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
+  EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        const VolumeRecord* stored = state.find_volume(request.volume);
+        if (stored == nullptr) return {};
+        VolumeRecord volume = *stored;
+        for (const uint32_t index : request.unverified_indices) {
+          if (state.find_entry({volume.id, index}) != nullptr) volume.layers.record_loss(index);
+        }
+        for (const uint32_t index : request.unassigned_indices) {
+          const FoundEntry entry = state.find_entry({volume.id, index});
+          if (entry != nullptr && entry->is_unconfirmed) volume.layers.record_loss(index);
+        }
+        if (volume.layers != stored->layers) add_volume_change(transaction, state, volume);
+        return {};
+      }));
+  co_return RecordSalvageRequest::Response{controller_.get_map().get_revision()};
 }
 
 void check_lost_extents(const MapState& state, std::vector<HealthCheck>& checks) {

@@ -20,7 +20,9 @@ class WriteLog;
 /// lost its write log. Its blocks can be outdated, so they prove nothing until a peer has confirmed
 /// them.
 inline constexpr std::string_view kSalvagedKey = "scrub-salvaged";
-/// Likewise for a disk that came from another server, and so can be an outdated copy.
+/// The value of that record if the only cause is a ring that can still be replayed.
+inline constexpr std::string_view kMissingRingCause = "missing-ring";
+/// Like kSalvagedKey, for a disk that came from another server, and so can be an outdated copy.
 inline constexpr std::string_view kRelocatedKey = "relocated";
 
 /// The versioned, checksummed block store of one disk; see docs/reference/disk-format.md.

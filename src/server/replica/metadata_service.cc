@@ -1,7 +1,7 @@
 #include "server/replica/metadata_service.h"
 
-#include "base/log.h"
 #include "server/replica/last_copy.h"
+#include "server/replica/salvage_acceptance.h"
 #include "server/replica/scrubber.h"
 
 namespace evac {
@@ -31,29 +31,7 @@ Task<Result<CheckMetadataRequest::Response>> MetadataService::check_metadata(
 
 Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageRequest& request) {
   const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.header.disk));
-  if (!disk->store->has_unconfirmed_blocks()) {
-    co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks",
-                         request.header.disk);
-  }
-  const LogStatistics log = disk->store->get_log_statistics();
-  if (log.has_late_ring) {
-    co_return make_error(ErrorCode::conflict,
-                         "{} is about to replay a write log whose device has appeared; repeat the "
-                         "command afterwards",
-                         disk->id);
-  }
-  if (!log.missing_hosts.empty() && !request.is_forced) {
-    co_return make_error(
-        ErrorCode::conflict,
-        "{} has not replayed its write log, whose device is missing; `evac status` names it. "
-        "Return the device. If it is destroyed, pass --force, which gives up the writes of the "
-        "last seconds before the crash, also acknowledged ones, where no other copy has them",
-        disk->id);
-  }
-  log_message(LogLevel::warning, "accepting salvaged blocks as current: disk={}",
-              request.header.disk);
-  disk->store->confirm_blocks();
-  EVAC_CO_TRY(co_await disk->store->get_records().commit_records());
+  EVAC_CO_TRY(co_await accept_salvaged_blocks(shard_, *disk, request.is_forced));
   co_return EmptyResponse{};
 }
 

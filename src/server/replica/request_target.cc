@@ -78,9 +78,10 @@ Result<void> RequestTarget::revalidate() const {
   EVAC_TRY(check_serving());
   if (header->limit != kHeadLimit && !is_stale() &&
       shard->view.get_layers(extent.volume).has_loss(header->limit, extent.index)) {
-    return make_error(
-        ErrorCode::corrupt,
-        "the snapshot has lost extent={}, which `evac volume accept-loss` has given up", extent);
+    return make_error(ErrorCode::corrupt,
+                      "the snapshot has lost extent={}, which `evac volume accept-loss` or `evac "
+                      "disk accept-salvage` has given up",
+                      extent);
   }
   return check_volume_name(shard->view, *header);
 }

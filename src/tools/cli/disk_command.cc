@@ -189,8 +189,8 @@ Result<void> accept_salvage(Invocation& invocation, ClusterSession& session,
   EVAC_TRY(
       call_disk_shards(session, options, AcceptSalvageRequest{.is_forced = options.is_forced}));
   print_diagnostic(
-      "evac: warning: an extent without another intact copy can now read outdated blocks, also in "
-      "its snapshots; take the next backups with --full, and mirror into new secondaries\n");
+      "evac: warning: an extent without another intact copy can now read outdated blocks; `evac "
+      "snapshot list` shows the snapshots that have lost such an extent as damaged\n");
   print_change(invocation, "Salvaged blocks accepted", options.ids);
   return {};
 }

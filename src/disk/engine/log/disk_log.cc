@@ -50,8 +50,12 @@ Task<Result<void>> DiskLog::replay_frames() {
     }
     ReplayedFrames replayed = co_await fetch_logged_frames(metadata_.get_log_state(), log_);
     opening_positions_ = std::move(replayed.positions);
-    if (replayed.has_lost_ring) {
-      EVAC_CO_TRY(metadata_.get_records().put_record(std::string(kSalvagedKey), ""));
+    RecordStore& records = metadata_.get_records();
+    if (replayed.has_damaged_ring) {
+      EVAC_CO_TRY(records.put_record(std::string(kSalvagedKey), ""));
+    } else if (!replayed.missing_bindings.empty() &&
+               !records.list_records().contains(kSalvagedKey)) {
+      EVAC_CO_TRY(records.put_record(std::string(kSalvagedKey), std::string(kMissingRingCause)));
     }
     std::deque<Frame> frames;
     for (LoggedBlock& logged : replayed.blocks) {

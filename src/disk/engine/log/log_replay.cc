@@ -36,11 +36,11 @@ Task<ReplayedFrames> fetch_logged_frames(LogState state, WriteLog* log) {
     std::optional<RecoveredStream> fetched;
     if (log != nullptr) fetched = co_await fetch_stream(binding, *log, start_time);
     if (!fetched) frames.missing_bindings.push_back(binding);
+    frames.has_damaged_ring |= fetched && fetched->is_lost;
     RecoveredStream stream = std::move(fetched).value_or(RecoveredStream{.is_lost = true});
     if (stream.is_lost) {
       log_message(LogLevel::error, "a ring of the write log is lost: host_uuid={}", binding.host);
     }
-    frames.has_lost_ring |= stream.is_lost;
     StreamPosition position{binding.stream, binding.first_frame};
     for (LoggedBlock& logged : stream.blocks) {
       position.end_number = std::max(position.end_number, logged.number + 1);

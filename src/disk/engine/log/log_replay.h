@@ -12,9 +12,9 @@ struct ReplayedFrames {
   std::vector<LoggedBlock> blocks;
   /// The end of each bound stream.
   std::vector<StreamPosition> positions;
-  /// Acknowledged frames can be missing.
-  bool has_lost_ring = false;
-  /// Those of the lost rings that can still appear.
+  /// Acknowledged frames can be missing for good.
+  bool has_damaged_ring = false;
+  /// Those of the rings that can still appear.
   std::vector<LogBinding> missing_bindings;
 };
 

@@ -1,0 +1,111 @@
+#include "server/replica/salvage_acceptance.h"
+
+#include "base/log.h"
+#include "protocol/loss_messages.h"
+#include "server/copy/synchronizer.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kSalvagedExtentsInParallel = 64;
+
+Result<void> check_acceptance(const HostedDisk& disk, bool is_forced) {
+  const LogStatistics log = disk.store->get_log_statistics();
+  if (log.has_late_ring) {
+    return make_error(ErrorCode::conflict,
+                      "{} is about to replay a write log whose device has appeared; repeat the "
+                      "command afterwards",
+                      disk.id);
+  }
+  if (log.missing_hosts.empty() || is_forced) return {};
+  return make_error(
+      ErrorCode::conflict,
+      "{} has not replayed its write log, whose device is missing; `evac status` names it. "
+      "Return the device. If it is destroyed, pass --force, which gives up the writes of the "
+      "last seconds before the crash, also acknowledged ones, where no other copy has them",
+      disk.id);
+}
+
+/// False for a disk that has only moved to another server, or has replayed a late write log.
+bool may_have_lost_records(const BlockStore& store) {
+  const RecordStore::Records& records = store.get_records().list_records();
+  const auto mark = records.find(kSalvagedKey);
+  return mark != records.end() &&
+         (mark->second != kMissingRingCause || !store.get_log_statistics().missing_hosts.empty());
+}
+
+/// Lists the unverified replicas that a snapshot can still read.
+std::vector<ExtentId> list_doubtful_extents(const ShardState& shard, const HostedDisk& disk) {
+  std::vector<ExtentId> extents;
+  if (!may_have_lost_records(*disk.store)) return extents;
+  for (const ExtentId extent : disk.unverified_extents) {
+    const VolumeLayers& layers = shard.view.get_layers(extent.volume);
+    if (!layers.boundaries.empty() &&
+        !layers.has_loss(layers.boundaries.back().limit, extent.index)) {
+      extents.push_back(extent);
+    }
+  }
+  return extents;
+}
+
+/// An extent that its other members can confirm keeps its snapshots. ErrorCode::retry if a
+/// synchronization has ended without deciding that.
+Task<Result<void>> synchronize_doubtful_extents(ShardState& shard, HostedDisk& disk) {
+  const std::vector<ExtentId> extents = list_doubtful_extents(shard, disk);
+  co_return co_await run_concurrently(
+      extents.size(), kSalvagedExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
+        const ExtentId extent = extents[index];
+        if (!disk.unverified_extents.contains(extent)) co_return {};
+        const auto progress =
+            co_await synchronize_replica(shard, disk, disk.replicas.at(extent), IoPriority::repair,
+                                         DiskId::none, TimePoint::max());
+        if (!disk.unverified_extents.contains(extent) ||
+            (!progress && progress.error().code != ErrorCode::retry)) {
+          co_return {};
+        }
+        co_return make_error(ErrorCode::retry,
+                             "{} is still comparing extent={} with its other members", disk.id,
+                             extent);
+      });
+}
+
+/// The view then has the losses, and so has each member that synchronizes with this disk.
+Task<Result<void>> record_snapshot_losses(ShardState& shard, HostedDisk& disk) {
+  std::map<VolumeId, RecordSalvageRequest> requests;
+  for (const ExtentId extent : list_doubtful_extents(shard, disk)) {
+    requests[extent.volume].unverified_indices.push_back(extent.index);
+  }
+  for (const ExtentId extent : disk.store->list_extents()) {
+    if (!may_have_lost_records(*disk.store) || disk.replicas.contains(extent)) continue;
+    requests[extent.volume].unassigned_indices.push_back(extent.index);
+  }
+  for (auto& [volume, request] : requests) {
+    request.volume = volume;
+    const Revision revision = EVAC_CO_TRY(co_await shard.controllers.call(request)).revision;
+    if (co_await shard.view.wait_for_revision(revision)) continue;
+    co_return make_error(ErrorCode::retry, "map revision={} lacks the losses of revision={}",
+                         shard.view.get_revision(), revision);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk, bool is_forced) {
+  if (!disk.store->has_unconfirmed_blocks()) {
+    co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks", disk.id);
+  }
+  EVAC_CO_TRY(check_acceptance(disk, is_forced));
+  EVAC_CO_TRY(co_await synchronize_doubtful_extents(shard, disk));
+  EVAC_CO_TRY(check_acceptance(disk, is_forced));
+  EVAC_CO_TRY(co_await record_snapshot_losses(shard, disk));
+  EVAC_CO_TRY(check_acceptance(disk, is_forced));
+  if (!list_doubtful_extents(shard, disk).empty()) {
+    co_return make_error(ErrorCode::retry, "the extents or snapshots on {} have changed", disk.id);
+  }
+  log_message(LogLevel::warning, "accepting salvaged blocks as current: disk={}", disk.id);
+  disk.store->confirm_blocks();
+  co_return co_await disk.store->get_records().commit_records();
+}
+
+}  // namespace evac
