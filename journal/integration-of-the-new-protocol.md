@@ -20,8 +20,10 @@ Nearly all failing tests were outdated, and the real faults came from elsewhere:
 A wrong guess: seeds that never recovered looked like a fault of the new synchronization. They had destroyed both disks of a short set,
 for which an extent waits on purpose. The scenario now returns one of them if the set is still lost after 10 s, and requires a critical status before that.
 
-The reproduction of seed 9104467 on real processes expected `EPERM` for the fenced write. A session now reports `EIO`, since a member has stored
-the write and its outcome is unknown. With that expectation, reads before and after the stop of another server both return the acknowledged block.
+The reproduction of seed 9104467 on real processes expected `EPERM` for the fenced write. A session now reports `EIO`, which is right: a member has stored
+the write, and `EPERM` needs a proof that it was discarded. In two runs the answer came before the timeout of 5 s, so the writer's query did not expire. From the code, another
+ballot had already decided the block, and a ballot does not record which write it has chosen. Comparing the contents instead was rejected: it is
+sound only if no other session has written since, which a rebuilt map cannot show. With that expectation, reads before and after the stop of another server both return the acknowledged block.
 
 ## Cost on fast media
 

@@ -60,3 +60,8 @@ seven disks missing. It is not in the Spin model.
 Their disks all opened within 200 ms, and so registered in one batch. With hard disks, a shard's first
 batch waited for the recovery, its second batch for the first, and the recovery for the second. Batches
 now overlap.
+
+## Duration in release 0.2
+
+`bench/map/run.py --phases recovery`, three runs with 600 fake servers on a saturated machine of 8 cores: with 3.73 million extents on 12,000 disks, every
+server had the map after 88 s (86 to 97), and a controller needed up to 1.9 GiB.

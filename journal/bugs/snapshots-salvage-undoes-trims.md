@@ -18,7 +18,8 @@ The command went to one disk's server, which did not know which extents it decid
 
 **Fix.** The server runs a synchronization of each unverified extent with snapshots, so an early command damages nothing that the peers can confirm. The rest, and its
 copies of unconfirmed extents, go to a controller, which records them like [accepted losses](../snapshot-design.md#an-accepted-loss). The salvage record's value says if a missing
-ring was the only cause, so a disk that has replayed it marks nothing. A reconciliation also merges the marks that only returning disks have.
+ring was the only cause, so a disk that has replayed it marks nothing. A reconciliation also merges the marks that only returning disks have,
+and marks an extent whose copies all lack an entry, because their salvage can have been accepted while the map lacked the volume.
 
 **Tests.** `SnapshotLossTest.*Salvage*`, `test_snapshot_losses.py`, and the two tests of lost and late flash devices in `test_write_log.py`. The planted bug `salvage_keeps_snapshots` removes the fix.
 

@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <array>
 #include <memory>
@@ -53,7 +54,9 @@ Result<RuntimeFile> open_runtime_file(const std::string& name) {
   }
   // This allocates the page, so that no later write needs space.
   if (!write_bytes(*file, content)) {
-    return make_system_error(ErrorCode::io_error, "cannot write " + path, errno);
+    const int error_number = errno;
+    ::unlink(path.c_str());
+    return make_system_error(ErrorCode::io_error, "cannot write " + path, error_number);
   }
   return RuntimeFile{
       std::move(content), [file](std::string_view new_content) {

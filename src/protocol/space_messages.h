@@ -20,6 +20,8 @@ struct VolumeTally {
   uint64_t retained_block_count = 0;
   /// With its retained versions.
   uint64_t largest_extent_block_count = 0;
+  /// The most records below the heads of one extent, with the trims.
+  uint64_t largest_retained_record_count = 0;
 };
 
 inline void add_tally(VolumeTally& total, const VolumeTally& part) {
@@ -28,6 +30,8 @@ inline void add_tally(VolumeTally& total, const VolumeTally& part) {
   total.retained_block_count += part.retained_block_count;
   total.largest_extent_block_count =
       std::max(total.largest_extent_block_count, part.largest_extent_block_count);
+  total.largest_retained_record_count =
+      std::max(total.largest_retained_record_count, part.largest_retained_record_count);
 }
 
 /// Asks a shard for the data blocks of the extents for which it is responsible. Of each extent,
@@ -93,6 +97,8 @@ struct ReserveVolumeRequest {
   VolumeId volume = VolumeId::none;
   bool is_reserved = false;
   std::optional<VolumeReference> reference;
+  /// Accepts a volume with snapshots, whose overwrites the reservation does not cover.
+  bool allows_thin = false;
 };
 
 }  // namespace evac

@@ -62,6 +62,9 @@ def test_refusals_name_their_cause(module_cluster):
     assert "--allow-thin" in get_error(cluster, "snapshot", "create", "held/first")
     cluster.run("snapshot", "create", "held/first", "--allow-thin")
     assert "exists" in get_error(cluster, "snapshot", "create", "held/first", "--allow-thin")
+    cluster.run("volume", "unreserve", "held")
+    assert "--allow-thin" in get_error(cluster, "volume", "reserve", "held")
+    cluster.run("volume", "reserve", "held", "--allow-thin")
     assert "invalid snapshot name" in get_error(cluster, "snapshot", "create", "held/a/b",
                                                 "--allow-thin")
     assert "'absent'" in get_error(cluster, "snapshot", "create", "absent/first")

@@ -169,5 +169,32 @@ TEST_F(SnapshotLossTest, SalvageThatIsAcceptedAfterARebuildDoesTheSame) {
   });
 }
 
+TEST_F(SnapshotLossTest, SalvageThatIsAcceptedWhileTheMapLacksTheVolumeDoesTheSame) {
+  run_operator([&]() -> Task<Result<void>> {
+    constexpr uint32_t kSmallExtentCount = 3;
+    id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, kSmallExtentCount)).id;
+    EVAC_CO_TRY(co_await call_controller(CreateSnapshotRequest{"scans", "first", base_}, 2min));
+    const std::vector<Machine*> members = stop_members({id_, 0});
+    std::vector<Machine*> absent_servers;
+    for (uint32_t index = 1; index < kSmallExtentCount; ++index) {
+      for (Machine* server : list_members({id_, index})) {
+        if (!server->is_running()) continue;
+        server->stop_process(StopKind::kill);
+        absent_servers.push_back(server);
+      }
+    }
+    erase_journals(members);
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent_servers)));
+    co_await sleep_for(2 * kStartTime);
+    EXPECT_EQ(load_map().find_volume(id_), nullptr);
+    EVAC_CO_TRY(co_await accept_salvage(members));
+    co_await start_servers(absent_servers);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_TRUE(load_map().get_unconfirmed_extents().empty());
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_values("scans/first", 1)), (ValueCounts{{-1, 1}}));
+    co_return co_await expect_value("scans", 1, kSmallExtentCount);
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::snapshot_loss_test

@@ -1,6 +1,9 @@
 // Deletion, expiry, locks and policies, also across a loss of the map.
 
+#include "controller/snapshots/snapshot_creator.h"
+#include "net/rpc/frame.h"
 #include "protocol/space_messages.h"
+#include "protocol/storage_messages.h"
 #include "simulation/snapshot_fixture.h"
 
 namespace evac::simulation::snapshot_retention_test {
@@ -112,7 +115,8 @@ TEST_F(SnapshotRetentionTest, PolicyTakesOneSnapshotInEachPeriodAndSkipsMissedOn
     co_await sleep_for(6s);
     EXPECT_EQ(list_snapshot_names("volume").size(), 6);
     EXPECT_FALSE(EVAC_CO_TRY(co_await has_check("snapshot_overdue")));
-    EVAC_CO_TRY(co_await call_controller(ReserveVolumeRequest{load_record("volume").id, true}));
+    EVAC_CO_TRY(co_await call_controller(ReserveVolumeRequest{
+        .volume = load_record("volume").id, .is_reserved = true, .allows_thin = true}));
     co_await sleep_for(30s);
     EXPECT_TRUE(load_record("volume").snapshots.policies.at(0).last_error.contains("reserved"));
     co_return co_await expect_check("snapshot_overdue");
@@ -148,6 +152,47 @@ TEST_F(SnapshotRetentionTest, RefusesASnapshotOnceAnExtentHasEightTimesItsSize) 
     }
     co_return {};
   });
+}
+
+TEST_F(SnapshotRetentionTest, ShardsCountTheRetainedTrims) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("volume", 1, 1)).id;
+    EVAC_CO_TRY(co_await take_snapshot("volume", "filled"));
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write_zeroes(0, kBlockSize));
+    EVAC_CO_TRY(co_await take_snapshot("volume", "trimmed"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(2)));
+    co_await sleep_for(30s);
+    const MapState state = load_map();
+    const DiskRecord& disk = *state.find_disk(state.find_entry({id, 0})->current[0]);
+    const auto tallies = EVAC_CO_TRY(
+        co_await client->get_connections().get_client(disk.address).call(MeasureVolumesRequest{}));
+    EXPECT_EQ(tallies.at(0).retained_block_count, 1);
+    EXPECT_EQ(tallies.at(0).largest_retained_record_count, 2);
+    co_return {};
+  });
+}
+
+TEST(ExtentHistoryTest, LongestAdmittedHistoryFitsIntoOneMessage) {
+  const auto is_admitted = [](uint64_t retained_count) {
+    return check_extent_history("volume", kMaximumExtentBlocks,
+                                {.largest_retained_record_count = retained_count})
+        .has_value();
+  };
+  const uint64_t retained_count = uint64_t{6} * kMaximumExtentBlocks;
+  EXPECT_TRUE(is_admitted(retained_count));
+  EXPECT_FALSE(is_admitted(retained_count + 1));
+  // Integers have a variable length. The revisions of a rebuilt map start at the time in
+  // microseconds.
+  constexpr uint64_t kLastRevision = (uint64_t{1} << 56U) - 1;
+  constexpr uint32_t kLastIndex = kMaximumExtentBlocks - 1;
+  GetTableRequest::Response table;
+  table.blocks.assign(
+      retained_count + uint64_t{2} * kMaximumExtentBlocks,
+      {kLastIndex, {kLastRevision, UINT64_MAX}, BlockState::data, Layer{kLastRevision}});
+  table.promised_indices.assign(kMaximumExtentBlocks, kLastIndex);
+  EXPECT_LT(encode_value(table).size(), kMaximumBodySize);
 }
 
 }  // namespace

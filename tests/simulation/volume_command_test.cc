@@ -132,5 +132,21 @@ TEST_F(VolumeCommandTest, ExtentIsLostOnceItsDisksAreListedAsFailed) {
   });
 }
 
+TEST_F(VolumeCommandTest, TransferReplacesAnInterruptedCreationOfAnotherSize) {
+  run_commands([&](ControllerClient& controllers, VolumeRecord volume) -> Task<Result<void>> {
+    volume.state = VolumeState::creating;
+    volume.transfer = VolumeTransfer{.command = "import"};
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(
+        co_await store->commit({.changes = {encode_record(make_volume_key(volume.id), volume)}}));
+    co_await sleep_for(1s);
+    CreateVolumeRequest request{"scans", 2 * volume.size_bytes, false, get_random().draw_uuid()};
+    co_await expect_error(controllers, request, ErrorCode::already_exists);
+    request.transfer = volume.transfer;
+    EXPECT_EQ(EVAC_CO_TRY(co_await controllers.call(request)).size_bytes, request.size_bytes);
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::volume_command_test

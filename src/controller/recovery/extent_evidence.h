@@ -13,6 +13,7 @@ class ExtentEvidence {
   /// `source_index` numbers the inventories.
   void add_holding(uint32_t source_index, ExtentHolding holding);
   bool has_data() const;
+  bool has_entry() const { return !entries_.empty(); }
 
   struct Context {
     DiskTable& table;

@@ -133,6 +133,13 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
     volume.is_layout_unknown = found.has_described_holder;
   }
   merge_missed_changes(volume, found);
+  // Such copies are from a salvage, which can have been accepted while the map lacked the volume.
+  for (uint32_t index = 0; !volume.layers.boundaries.empty() && index < count_extents(volume);
+       ++index) {
+    const auto extent = found.extents.find(index);
+    if (extent != found.extents.end() && !extent->second->has_entry())
+      volume.layers.record_loss(index);
+  }
   volume.rebuilds.preceding_claim = get_owner_generation(volume);
   if (!context_.has_missing_disk) {
     volume.rebuilds.origin = {};

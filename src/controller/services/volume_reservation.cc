@@ -53,7 +53,7 @@ Task<Result<void>> check_disks(ControllerState& controller, const std::vector<Di
 Task<Result<void>> commit_reservation(ControllerState& controller, const RpcServer::Peer& peer,
                                       const std::vector<DiskId>& disks, VolumeId id,
                                       const std::optional<VolumeReference>& reference,
-                                      uint64_t reserved_bytes) {
+                                      uint64_t reserved_bytes, bool allows_thin) {
   const MapState& state = controller.get_map();
   const VolumeRecord checked = EVAC_CO_TRY(find_live_volume(state, id));
   if (checked.reserved_bytes >= reserved_bytes) co_return {};
@@ -65,6 +65,12 @@ Task<Result<void>> commit_reservation(ControllerState& controller, const RpcServ
         VolumeRecord volume = EVAC_TRY(find_live_volume(latest, id, reference));
         // Another controller has executed the same request, and `fit` can count its holds.
         if (volume.reserved_bytes >= reserved_bytes) return {};
+        if (!allows_thin && !volume.snapshots.records.empty()) {
+          return make_error(ErrorCode::invalid_argument,
+                            "volume '{}' has snapshots, so its overwrites need space that a "
+                            "reservation does not cover; add --allow-thin to accept that",
+                            volume.name);
+        }
         EVAC_TRY(fit);
         if (latest.make_condition(kReservationFenceKey).revision != fence_revision ||
             volume.reserved_bytes != checked.reserved_bytes || volume.size_bytes > reserved_bytes) {
@@ -100,9 +106,10 @@ Result<void> check_total_space(const Fleet& fleet, const VolumeRecord& volume,
 
 Task<Result<void>> raise_reservation(ControllerState& controller, RpcServer::Peer peer, VolumeId id,
                                      const std::optional<VolumeReference>& reference,
-                                     uint64_t reserved_bytes) {
+                                     uint64_t reserved_bytes, bool allows_thin) {
   const std::vector<DiskId> disks = co_await list_volume_disks(controller.get_map(), id);
-  EVAC_CO_TRY(co_await commit_reservation(controller, peer, disks, id, reference, reserved_bytes));
+  EVAC_CO_TRY(co_await commit_reservation(controller, peer, disks, id, reference, reserved_bytes,
+                                          allows_thin));
   const Revision revision = controller.get_map().make_condition(make_volume_key(id)).revision;
   const TimePoint deadline = get_now() + kPropagationTimeout;
   for (const DiskId disk : disks) co_await controller.fleet.wait_for_view(disk, revision, deadline);

@@ -123,7 +123,12 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
     if (existing->creation_id == request.creation_id) return existing->id;
     // An interrupted creation is continued by any request for the same volume.
     if (!is_resumable(*state.get_cluster(), *existing, request)) {
-      return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
+      if (existing->state != VolumeState::creating || !existing->transfer || !request.transfer) {
+        return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
+      }
+      // A repeated import can have another size.
+      add_abandonment(transaction, state, *existing);
+      return VolumeId::none;
     }
     VolumeRecord volume = *existing;
     volume.creation_id = request.creation_id;
@@ -172,6 +177,10 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
     return {};
   };
   EVAC_CO_TRY(co_await creations_.update(bind_to_peer(peer, build_creation), request.name));
+  if (id == VolumeId::none) {
+    co_return make_error(ErrorCode::retry, "an earlier creation of volume '{}' was abandoned",
+                         request.name);
+  }
   if (is_duplicate) co_await wait_for_creation(controller_.cache, id);
   Result<VolumeRecord> volume =
       co_await extend_volume(id, std::nullopt, request.size_bytes, request.is_reserved, peer);
@@ -254,7 +263,7 @@ Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequ
   if (request.is_reserved) {
     EVAC_CO_TRY(check_heartbeats(controller_.fleet));
     EVAC_CO_TRY(co_await raise_reservation(controller_, peer, volume.id, request.reference,
-                                           volume.size_bytes));
+                                           volume.size_bytes, request.allows_thin));
   } else {
     EVAC_CO_TRY(co_await controller_.update_map(
         peer, [&](const MapState& latest, Transaction& transaction) -> Result<void> {
@@ -313,7 +322,7 @@ Task<Result<VolumeRecord>> VolumeService::extend_volume(
     }
     EVAC_CO_TRY(co_await create_entries(stored, size_bytes, needs_reservation(stored), peer));
     if (needs_reservation(stored)) {
-      EVAC_CO_TRY(co_await raise_reservation(controller_, peer, id, reference, size_bytes));
+      EVAC_CO_TRY(co_await raise_reservation(controller_, peer, id, reference, size_bytes, true));
     }
     EVAC_CO_TRY(co_await extensions_.update(
         bind_to_peer(peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {

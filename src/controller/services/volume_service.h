@@ -27,7 +27,8 @@ class VolumeService {
   Task<Result<VolumeRecord>> configure_volume(const ConfigureVolumeRequest& request,
                                               const RpcServer::Peer& peer);
 
-  /// Adds the record of the requested volume, unless it exists, and returns its id.
+  /// Adds the record of the requested volume, unless it exists, and returns its id. Returns
+  /// VolumeId::none if it abandons another creation instead.
   Result<VolumeId> add_creation(const CreateVolumeRequest& request, const RpcPeer& peer,
                                 const MapState& state, Transaction& transaction) const;
   Task<Result<VolumeRecord>> extend_volume(VolumeId id,

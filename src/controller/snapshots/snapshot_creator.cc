@@ -27,16 +27,14 @@ bool has_requested_snapshot(const VolumeRecord& volume, size_t member_index, Uui
 }
 
 Task<Result<void>> check_extent_growth(ControllerState& controller, const VolumeRecord& volume) {
-  // Each snapshot retains at most one version of a block.
-  if (volume.snapshots.records.size() < kMaximumExtentGrowthFactor) co_return {};
   const uint64_t extent_blocks = controller.get_map().get_cluster()->get_extent_blocks(volume);
+  // Each snapshot retains at most one version of a block.
+  const uint64_t retained_count = volume.snapshots.records.size() * extent_blocks;
+  const VolumeTally worst_case{.largest_extent_block_count = extent_blocks + retained_count,
+                               .largest_retained_record_count = retained_count};
+  if (check_extent_history(volume.name, extent_blocks, worst_case)) co_return {};
   const VolumeTally tally = co_await measure_volume(controller, volume.id);
-  if (tally.largest_extent_block_count <= kMaximumExtentGrowthFactor * extent_blocks) co_return {};
-  co_return make_error(ErrorCode::no_space,
-                       "with its snapshots, an extent of volume '{}' holds {}, which is over {} "
-                       "times its size; delete older snapshots first",
-                       volume.name, format_size(tally.largest_extent_block_count * kBlockSize),
-                       kMaximumExtentGrowthFactor);
+  co_return check_extent_history(volume.name, extent_blocks, tally);
 }
 
 /// Returns the members of the creation.
@@ -75,6 +73,24 @@ Task<Result<std::vector<VolumeId>>> record_creation(ControllerState& controller,
 }
 
 }  // namespace
+
+Result<void> check_extent_history(std::string_view volume_name, uint64_t extent_blocks,
+                                  const VolumeTally& tally) {
+  if (tally.largest_extent_block_count > kMaximumExtentGrowthFactor * extent_blocks) {
+    return make_error(ErrorCode::no_space,
+                      "with its snapshots, an extent of volume '{}' holds {}, which is over {} "
+                      "times its size; delete older snapshots first",
+                      volume_name, format_size(tally.largest_extent_block_count * kBlockSize),
+                      kMaximumExtentGrowthFactor);
+  }
+  // Each block can have a head, and retain one more record for the new snapshot.
+  const uint64_t maximum_retained_count = kMaximumTableRecords - 2 * extent_blocks;
+  if (tally.largest_retained_record_count <= maximum_retained_count) return {};
+  return make_error(ErrorCode::no_space,
+                    "the snapshots of volume '{}' retain {} versions in one extent, and another "
+                    "one allows at most {}; delete older snapshots first",
+                    volume_name, tally.largest_retained_record_count, maximum_retained_count);
+}
 
 Result<void> validate_snapshot_options(const SnapshotOptions& options) {
   if (options.writer_timeout <= 0s || options.writer_timeout > kMaximumWriterTimeout) {

@@ -2,8 +2,17 @@
 
 #include "controller/controller_state.h"
 #include "protocol/snapshot_messages.h"
+#include "protocol/space_messages.h"
 
 namespace evac {
+
+/// The version table of an extent must fit into one message, or no member could synchronize. The
+/// rest of kMaximumBodySize covers the writes during a creation.
+inline constexpr uint64_t kMaximumTableRecords = uint64_t{1} << 21U;
+
+/// Fails with ErrorCode::no_space if the extents of `tally` allow no further snapshot.
+Result<void> check_extent_history(std::string_view volume_name, uint64_t extent_blocks,
+                                  const VolumeTally& tally);
 
 Result<void> validate_snapshot_options(const SnapshotOptions& options);
 

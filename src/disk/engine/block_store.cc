@@ -198,6 +198,9 @@ class DiskStore final : public BlockStore {
                                           uint32_t count) const override {
     return get_catalog().get_record_table(extent, first_index, count);
   }
+  uint64_t count_retained_records(ExtentId extent) const override {
+    return get_index().get_layers().count_records(extent);
+  }
   std::vector<ExtentId> list_layered_extents() const override {
     return get_index().get_layers().list_retaining_extents();
   }

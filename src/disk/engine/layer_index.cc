@@ -206,6 +206,11 @@ RetainedSummary LayerIndex::get_summary(ExtentId extent) const {
   return layers != nullptr ? layers->summary : RetainedSummary{};
 }
 
+uint64_t LayerIndex::count_records(ExtentId extent) const {
+  const ExtentLayers* const layers = find_extent(extent);
+  return layers != nullptr ? layers->record_count : 0;
+}
+
 uint32_t LayerIndex::get_covering_trim_count(ExtentId extent) const {
   const ExtentLayers* const layers = find_extent(extent);
   return layers != nullptr ? layers->covering_trim_count : 0;

@@ -47,6 +47,8 @@ class LayerIndex {
   std::optional<BlockKey> find_next_retaining_block(BlockKey first) const;
 
   RetainedSummary get_summary(ExtentId extent) const;
+  /// Counts the retained records, with the trims.
+  uint64_t count_records(ExtentId extent) const;
   /// Returns the extents that have a retained record.
   std::vector<ExtentId> list_retaining_extents() const;
   std::vector<ExtentId> list_corrupt_extents() const;

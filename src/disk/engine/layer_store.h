@@ -41,6 +41,8 @@ class LayerStore {
   /// Like BlockCatalog::get_table, with the retained records among the heads.
   virtual std::vector<BlockInfo> get_record_table(ExtentId extent, uint32_t first_index,
                                                   uint32_t count) const = 0;
+  /// Counts the retained records of that table, with the trims, except those in the write log.
+  virtual uint64_t count_retained_records(ExtentId extent) const = 0;
   /// Returns the extents for which reclaim_versions can find a record.
   virtual std::vector<ExtentId> list_layered_extents() const = 0;
 

@@ -133,10 +133,15 @@ class ImageImporter {
   /// Creates or grows the volume.
   Task<Result<void>> provide_size(uint64_t size_bytes) {
     if (!target_) {
-      EVAC_CO_TRY(co_await purge_interrupted_import());
       CreateVolumeRequest request = options_.request;
       request.size_bytes = size_bytes;
-      target_ = EVAC_CO_TRY(co_await begin_creating_transfer(client_, request, make_transfer()));
+      // Only the creation sees a volume that a killed import is still creating.
+      auto target = co_await begin_creating_transfer(client_, request, make_transfer());
+      if (!target && target.error().code == ErrorCode::already_exists) {
+        EVAC_CO_TRY(co_await purge_interrupted_import());
+        target = co_await begin_creating_transfer(client_, request, make_transfer());
+      }
+      target_ = EVAC_CO_TRY(std::move(target));
     } else if (size_bytes > target_->volume->get_size()) {
       const GrowVolumeRequest request{target_->record.id, size_bytes,
                                       make_reference(target_->record)};

@@ -164,6 +164,9 @@ class ObservedStore final : public BlockStore {
                                           uint32_t count) const override {
     return inner_->get_record_table(extent, first_index, count);
   }
+  uint64_t count_retained_records(ExtentId extent) const override {
+    return inner_->count_retained_records(extent);
+  }
   std::vector<ExtentId> list_layered_extents() const override {
     return inner_->list_layered_extents();
   }
