@@ -425,7 +425,8 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
   EVAC_CO_TRY(co_await store::initialize_new_disk(*disk.device, layout));
   const store::CurrentJournalDecoder decoder(layout);
   store::RecoveredState state = EVAC_CO_TRY(co_await store::recover_or_salvage(
-      *disk.device, layout, decoder, [&] { return store::recover_state(*disk.device, layout); }));
+      *disk.device, layout, decoder,
+      [&](Device& view) { return store::recover_state(view, layout); }));
   const bool is_new_journal = state.is_salvaged || store::restart_full_half(layout, state.tail);
   EVAC_CO_TRY(co_await store::follow_device_growth(*disk.device, layout));
   // A salvage can be repeated, and would then find blocks in the slots that it has found free.

@@ -21,10 +21,11 @@ constexpr uint64_t kSequenceGap = uint64_t{1} << 32U;
 
 class Salvage {
  public:
-  Salvage(Device& device, const Layout& layout, const JournalDecoder& decoder)
+  Salvage(StartupDevice& device, const Layout& layout, const JournalDecoder& decoder)
       : device_(device), layout_(layout), decoder_(decoder) {}
 
   Task<Result<RecoveredState>> run() {
+    device_.start_pass();
     std::vector<uint32_t> incomplete_chunks;
     for (uint32_t first = 0; first < layout_.slot_count; first += kChunkSlots) {
       if (!EVAC_CO_TRY(co_await scan_slots(first))) incomplete_chunks.push_back(first);
@@ -33,6 +34,7 @@ class Salvage {
     // A fault of the whole device can have hidden blocks and pages from the first pass.
     const ReadFault fault =
         std::exchange(unreadable_count_, 0) > 0 ? ReadFault::unstable : ReadFault::stable;
+    device_.start_pass();
     EVAC_CO_TRY(co_await check_device_reads(device_, layout_, fault));
     for (const uint32_t first : incomplete_chunks) EVAC_CO_TRY(co_await scan_slots(first));
     EVAC_CO_TRY(co_await scan_journal());
@@ -154,7 +156,7 @@ class Salvage {
     return true;
   }
 
-  Device& device_;
+  StartupDevice& device_;
   const Layout& layout_;
   const JournalDecoder& decoder_;
   RecoveredState state_;
@@ -165,17 +167,22 @@ class Salvage {
 
 Task<Result<RecoveredState>> recover_or_salvage(
     Device& device, const Layout& layout, const JournalDecoder& decoder,
-    std::function<Task<Result<RecoveredState>>()> recover) {
-  Result<RecoveredState> state = co_await recover();
+    std::function<Task<Result<RecoveredState>>(Device&)> recover) {
+  StartupDevice startup_device(device);
+  const auto run_recovery = [&] {
+    startup_device.start_pass();
+    return recover(startup_device);
+  };
+  Result<RecoveredState> state = co_await run_recovery();
   // A fault of the device can have ended just before the probe that confirmed the damage.
-  if (is_damaged(state)) state = co_await recover();
+  if (is_damaged(state)) state = co_await run_recovery();
   if (!is_damaged(state)) co_return state;
   log_message(LogLevel::error, "reading the whole disk to salvage its blocks: cause={}",
               state.error().message);
-  Salvage salvage(device, layout, decoder);
+  Salvage salvage(startup_device, layout, decoder);
   RecoveredState salvaged = EVAC_CO_TRY(co_await salvage.run());
   // The journal is overwritten only if it is still damaged.
-  state = co_await recover();
+  state = co_await run_recovery();
   if (is_damaged(state)) co_return salvaged;
   co_return state;
 }

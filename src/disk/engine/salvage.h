@@ -15,6 +15,6 @@ inline bool is_damaged(const Result<RecoveredState>& state) {
 /// the record kSalvagedKey. Its tail starts a new journal, whose checkpoint is yet to be written.
 Task<Result<RecoveredState>> recover_or_salvage(
     Device& device, const Layout& layout, const JournalDecoder& decoder,
-    std::function<Task<Result<RecoveredState>>()> recover);
+    std::function<Task<Result<RecoveredState>>(Device&)> recover);
 
 }  // namespace evac::store

@@ -1,5 +1,6 @@
 #include "disk/engine/startup_io.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace evac::store {
@@ -25,6 +26,23 @@ Task<Result<Buffer>> read_until_stable(Device& device, uint64_t offset, size_t s
 }
 
 Task<Result<void>> StartupDevice::read(uint64_t offset, Buffer destination) {
+  const auto is_covered = [&](const auto& range) {
+    return offset <= range.first && range.second <= offset + destination.size();
+  };
+  // A range fails after the larger ones that cover it, so the latest is the smallest.
+  if (const auto suspect =
+          std::find_if(suspect_ranges_.rbegin(), suspect_ranges_.rend(), is_covered);
+      suspect != suspect_ranges_.rend()) {
+    const auto [start, end] = *suspect;
+    std::erase_if(suspect_ranges_, is_covered);
+    if (end - start < destination.size()) {
+      EVAC_CO_TRY(co_await read_unless_failed(start, Buffer::allocate(end - start)));
+    }
+  }
+  co_return co_await read_unless_failed(offset, std::move(destination));
+}
+
+Task<Result<void>> StartupDevice::read_unless_failed(uint64_t offset, Buffer destination) {
   const uint64_t end_offset = offset + destination.size();
   for (const auto& [start, end] : failed_ranges_) {
     if (offset <= start && end <= end_offset) {

@@ -40,6 +40,12 @@ class StartupDevice final : public ForwardingDevice {
  public:
   using ForwardingDevice::ForwardingDevice;
 
+  /// Gives each failed range another attempt, which precedes any larger read that covers it.
+  void start_pass() {
+    suspect_ranges_.insert(suspect_ranges_.end(), failed_ranges_.begin(), failed_ranges_.end());
+    failed_ranges_.clear();
+  }
+
   Task<Result<void>> read(uint64_t offset, Buffer destination) override;
   Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override {
     failed_ranges_.clear();
@@ -51,7 +57,13 @@ class StartupDevice final : public ForwardingDevice {
 
  private:
   /// Start and end offsets.
-  std::vector<std::pair<uint64_t, uint64_t>> failed_ranges_;
+  using Ranges = std::vector<std::pair<uint64_t, uint64_t>>;
+
+  Task<Result<void>> read_unless_failed(uint64_t offset, Buffer destination);
+
+  Ranges failed_ranges_;
+  /// The failed ranges of earlier passes that have not been read again.
+  Ranges suspect_ranges_;
 };
 
 }  // namespace evac::store

@@ -4,7 +4,6 @@
 
 #include "disk/engine/journal_page.h"
 #include "disk/engine/slot.h"
-#include "support/expected_failure.h"
 #include "support/store_fixture.h"
 
 namespace evac::bad_sector_test {
@@ -115,8 +114,8 @@ TEST_P(BadSectorTest, DelaysASalvageByLessThanAMinute) {
   ASSERT_TRUE(reopen());
   ASSERT_TRUE(store->is_salvaged());
   EXPECT_EQ(store->get_summary(extent_).data_block_count, kBlockCount);
-  EXPECT_LE(count_failed_reads(), 10);
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(get_now() - start_time_, 60s));
+  EXPECT_LE(count_failed_reads(), 6);
+  EXPECT_LT(get_now() - start_time_, 60s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Models, BadSectorTest,

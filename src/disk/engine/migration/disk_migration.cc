@@ -135,8 +135,10 @@ Task<Result<void>> migrate_disk(Device& device, Layout& layout) {
   }
   const uint32_t old_version = layout.format_version;
   OldJournalDecoder decoder(layout);
-  RecoveredState state = EVAC_CO_TRY(co_await recover_or_salvage(
-      device, layout, decoder, [&] { return recover_old_state(device, layout, decoder); }));
+  RecoveredState state =
+      EVAC_CO_TRY(co_await recover_or_salvage(device, layout, decoder, [&](Device& view) {
+        return recover_old_state(view, layout, decoder);
+      }));
   assign_stored_joins(state);
   EVAC_CO_TRY(co_await (state.is_salvaged ? replace_damaged_journal(device, layout, state)
                                           : replace_journal(device, layout, state)));
