@@ -54,13 +54,13 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::list_snapshots:
       return is_volume_user || role == kProvisionerRole;
     case Method::lookup_disks:
-    case Method::repair_block:
       return is_volume_user || is_storage;
     case Method::get_table:
       return is_volume_user || is_storage || is_controller;
     case Method::fetch_blocks:
     case Method::prepare_block:
     case Method::accept_block:
+    case Method::repair_block:
     case Method::pull_chunk:
     case Method::retain_batches:
     case Method::get_cluster:

@@ -13,7 +13,7 @@ METHODS = {
 VOLUME_METHODS = {
     "read_block", "write_block", "get_table", "open_volume", "claim_volume", "lookup_extents",
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
-    "await_read_start", "cancel_read", "repair_block", "release_volume", "raise_barrier",
+    "await_read_start", "cancel_read", "release_volume", "raise_barrier",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
     "resolve_block", "resolve_extent", "activate_session", "list_revoked_serials",
     "reserve_version", "write_shared_range", "lease_space", "watch_layers", "report_layer",
@@ -28,6 +28,7 @@ SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
     "check_identity", "exchange_keys", "record_disk_key", "raise_fence", "append_audit",
     "prepare_block", "accept_block", "relay_table", "report_disk_checks", "record_salvage",
+    "repair_block",
 }
 SERVER_METHODS = {"watch_revocations", "report_process"}
 CONTROLLER_METHODS = {
@@ -53,7 +54,7 @@ PERMITTED_METHODS = {
         "begin_pull", "finish_pull", "report_mirror", "grow_volume",
     },
     "storage-0": SHARD_METHODS | SERVER_METHODS | {
-        "get_table", "lookup_disks", "synchronize", "repair_block", "replace_replica",
+        "get_table", "lookup_disks", "synchronize", "replace_replica",
         "offer_entry", "list_revoked_serials",
     },
     "controller-0": CONTROLLER_METHODS,

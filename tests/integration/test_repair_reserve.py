@@ -21,8 +21,9 @@ class ReserveFilled(Exception):
 
 @pytest.mark.parametrize("method", [
     "write_block",
-    pytest.param("repair_block", marks=pytest.mark.xfail(
-        raises=ReserveFilled, strict=True, reason="A repair that a client requests has no limit.")),
+    "repair_block",
+    pytest.param("resolve_block", marks=pytest.mark.xfail(
+        raises=ReserveFilled, strict=True, reason="A write-back for a read has no limit.")),
 ])
 def test_client_stores_nothing_on_a_full_disk(start_cluster, method):
     cluster = start_cluster(
@@ -31,7 +32,7 @@ def test_client_stores_nothing_on_a_full_disk(start_cluster, method):
     cluster.run("certificates", "issue", "client", "radiology", "--volume", "scans")
     volume_id = get_volume_id(cluster, "scans")
     connections = {number: connect_rpc(cluster, cluster.get_disk(f"disk-{number}")["address"],
-                                       "radiology") for number in (1, 2)}
+                                       "radiology") for number in (1, 2, 3)}
 
     def send_request(disk_number, method, block, *fields, **options):
         header = (disk_number, volume_id, block // EXTENT_BLOCKS, 1, 0, 0)
@@ -48,7 +49,11 @@ def test_client_stores_nothing_on_a_full_disk(start_cluster, method):
     assert write_block(2, block) == SUCCESS
     if method == "write_block":
         status = send_request(1, method, block, *BLOCK_FIELDS, payload=DATA)
-    else:
+    elif method == "repair_block":
         status = send_request(1, method, block, *RESERVED_VERSION, 2)
-    if status == SUCCESS:
+    else:
+        assert write_block(3, block) == SUCCESS
+        status = send_request(2, method, block, False)
+    # An overwrite needs no space.
+    if status == SUCCESS and write_block(1, block) == SUCCESS:
         raise ReserveFilled(f"disk-1 stored {block=} after it had refused it")
