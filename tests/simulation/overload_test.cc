@@ -25,6 +25,7 @@ class OverloadTest : public LoadedClusterTest {
                            .extent_blocks = extent_blocks,
                            .settings = {.is_rebalancing_enabled = false},
                            .keeps_runtime_files = true}) {}
+  explicit OverloadTest(const ClusterLayout& layout) : LoadedClusterTest(layout) {}
 
   /// Expects that no backlog is left for the requests that start from `time` on.
   void expect_recovery(Duration time) const {
@@ -129,6 +130,46 @@ TEST_F(OverloadTest, TenfoldLoadKeepsTheThroughputAndTheReadsOfLightVolumes) {
   EXPECT_LT(get_latency_ms(true, 0.9, 1s, 6s), 500);
   EXPECT_KNOWN_FAILURE(
       EXPECT_LT(get_latency_ms(true, 0.9, 1s, 6s), 3 * get_latency_ms(true, 0.9, -5s, 0s)));
+}
+
+class LoggedOverloadTest : public OverloadTest {
+ protected:
+  LoggedOverloadTest()
+      : OverloadTest({.server_count = 4,
+                      .rack_count = 4,
+                      .disks_per_server = 6,
+                      .disk_size = 16 * kGiB,
+                      .disk_model = DiskModel::nearline,
+                      .extent_blocks = 8,
+                      .settings = {.is_rebalancing_enabled = false},
+                      .keeps_runtime_files = true,
+                      .write_log = WriteLogOptions{}}) {}
+
+  LoadOptions make_load(double factor) const {
+    return {.rate = factor * reference_rate, .volume_count = 8};
+  }
+};
+
+TEST_F(LoggedOverloadTest, KilledServerDelaysNoRequestByASecond) {
+  run_loads({make_load(1.5)}, [&]() -> Task<Result<void>> {
+    cluster.get_servers()[0].stop_process(StopKind::kill);
+    co_await sleep_for(4s);
+    cluster.get_servers()[0].start_process();
+    co_await sleep_for(6s);
+    co_return {};
+  });
+  EXPECT_LT(get_longest_latency_ms(), 1000);
+}
+
+TEST_F(LoggedOverloadTest, BriefPauseOfAllDisksAboveTheCapacityOfDirectWritesLeavesNoBacklog) {
+  run_loads({make_load(2.2)}, [&]() -> Task<Result<void>> {
+    inject_all_disks({.hang = Hang{700ms}});
+    co_await sleep_for(12s);
+    co_return {};
+  });
+  EXPECT_EQ(slow_disks.size(), 0);
+  EXPECT_LT(get_longest_latency_ms(), 5000);
+  expect_recovery(8s);
 }
 
 class LargeExtentOverloadTest : public OverloadTest {

@@ -490,13 +490,16 @@ IoStream* IoScheduler::select_stream() {
 
 IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_clients) {
   Candidate selected;
+  IoStream* due_commit = nullptr;
   const bool is_write_overdue = is_rotational() && has_overdue_write();
   std::pair earliest(TimePoint::max(), TimePoint::max());
   const auto examine_client = [&](IoStream& client, TimePoint virtual_time, TimePoint turn_time) {
     if (&client == queued_log_) return;
     if (skips_yielding_clients && yields_to_turn(client, virtual_time)) return;
-    if (is_write_overdue && yields_to_overdue_write(client, virtual_time)) return;
     const TimePoint deadline = client.arrival_time_ + get_queueing_handicap(client);
+    if (client.kind_ == IoKind::journal_commit && commit_waiter_count_ > 0 && deadline <= get_now())
+      due_commit = &client;
+    if (is_write_overdue && yields_to_overdue_write(client, virtual_time)) return;
     // Among the streams of a busy volume, one that needs no seek goes first.
     const std::pair order(std::max(deadline, turn_time),
                           client.end_offset_ == head_offset_ ? TimePoint{} : deadline);
@@ -505,6 +508,12 @@ IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_cli
     selected = {&client, std::max(virtual_time, get_now())};
   };
   clients_.visit_candidates(is_rotational() ? kExaminedStreamCount : 1, examine_client);
+  // An urgent destaging round keeps its arrival time for hundreds of requests, so a commit that
+  // clients wait for takes its turn.
+  if (due_commit != nullptr && selected.stream != nullptr &&
+      selected.stream->volume_ == VolumeId::none) {
+    selected.stream = due_commit;
+  }
   return selected;
 }
 

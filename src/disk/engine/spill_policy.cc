@@ -41,7 +41,7 @@ bool overflows_home_zone(std::span<const BlockKey> keys, const SlotAllocator& al
 
 }  // namespace
 
-Placement SpillPolicy::select_placement(std::span<const BlockKey> keys) {
+Placement SpillPolicy::select_placement(std::span<const BlockKey> keys, bool is_urgent) {
   const size_t run_count = count_runs(keys);
   const bool is_copying = scheduler_.is_copying();
   const SlotAllocator& allocator = metadata_.get_allocator();
@@ -51,7 +51,7 @@ Placement SpillPolicy::select_placement(std::span<const BlockKey> keys) {
   const bool is_busy =
       scheduler_.get_client_utilization() + static_cast<double>(run_count) / kSeeksPerRound >
       kMaximumDestagingUtilization;
-  if (!(is_copying || is_busy || overflows_home_zone(keys, allocator)) ||
+  if (!(is_copying || is_busy || is_urgent || overflows_home_zone(keys, allocator)) ||
       run_count < kMinimumSpilledRunCount || keys.size() >= kSequentialRunBlocks * run_count ||
       allocator.get_free_spill_count() < kept_count + keys.size()) {
     return Placement::clustered;

@@ -21,8 +21,9 @@ class SpillPolicy {
         flusher_(flusher) {}
 
   /// `keys` are the data blocks of one destaging round, sorted. They get their slots from
-  /// Metadata::find_slot with the result, in that order.
-  Placement select_placement(std::span<const BlockKey> keys);
+  /// Metadata::find_slot with the result, in that order. `is_urgent` if the round competes with
+  /// clients.
+  Placement select_placement(std::span<const BlockKey> keys, bool is_urgent);
   /// Scans the spill area after the opening and after each period of spilling.
   Task<void> run_returns();
 

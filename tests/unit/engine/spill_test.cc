@@ -40,12 +40,45 @@ struct SpillingServer : LoggedServer {
     }
   }
 
+  /// The area has about 290 slots.
+  void fill_spill_area() {
+    for (uint32_t extent = 10; extent < 30; ++extent) {
+      TaskScope copy;
+      copy.spawn(run_copy());
+      for (uint32_t index = 0; index < kBlockCount; index += 2) {
+        EVAC_CHECK(write(0, make_data_block(index, 1), make_extent(extent)));
+      }
+      runtime.run_for(3s);
+    }
+  }
+
+  void rewrite_blocks(uint64_t counter) {
+    for (uint32_t extent = 1; extent <= kExtentCount; ++extent) {
+      for (uint32_t index = 0; index < kBlockCount - 1; index += kStride) {
+        EVAC_CHECK(write(0, make_data_block(index, counter), make_extent(extent)));
+      }
+    }
+  }
+
+  /// Returns when the disk resumes, with frames that are old enough for an urgent round.
+  void rewrite_blocks_during_pause(uint64_t counter) {
+    constexpr Duration kPauseTime = 4500ms;
+    const TimePoint end_time = get_now() + kPauseTime;
+    disks[0].inject_faults({.hang = Hang{kPauseTime}});
+    rewrite_blocks(counter);
+    runtime.run_for(end_time - get_now());
+  }
+
   /// Returns the seeks of the writes to slots, once the blocks are destaged.
   int rewrite_blocks_during_copy(uint64_t counter) {
     bind_disk(0);
     TaskScope copy;
     copy.spawn(run_copy());
     runtime.run_for(1s);
+    return count_destaging_seeks([&] { rewrite_blocks(counter); });
+  }
+
+  int count_destaging_seeks(const std::function<void()>& write_blocks) {
     int seek_count = 0;
     disks[0].intercept_request = [&, end_offset = uint64_t{0}](bool is_write, uint64_t offset,
                                                                uint64_t size) mutable {
@@ -54,11 +87,7 @@ struct SpillingServer : LoggedServer {
       }
       return Result<void>();
     };
-    for (uint32_t extent = 1; extent <= kExtentCount; ++extent) {
-      for (uint32_t index = 0; index < kBlockCount - 1; index += kStride) {
-        EVAC_CHECK(write(0, make_data_block(index, counter), make_extent(extent)));
-      }
-    }
+    write_blocks();
     runtime.run_for(4s);
     EVAC_CHECK(get_statistics(0).dirty_block_count == 0);
     disks[0].intercept_request = {};
@@ -96,17 +125,27 @@ TEST(SpillTest, CopyingDiskDestagesWithOneSeekAndReturnsBlocksToTheirSlots) {
 
 TEST(SpillTest, FullSpillAreaFallsBackToTheZonesOfTheExtents) {
   SpillingServer server;
-  // The area has about 290 slots.
-  for (uint32_t extent = 10; extent < 30; ++extent) {
-    TaskScope copy;
-    copy.spawn(server.run_copy());
-    for (uint32_t index = 0; index < kBlockCount; index += 2) {
-      ASSERT_TRUE(server.write(0, make_data_block(index, 1), make_extent(extent)));
-    }
-    server.runtime.run_for(3s);
-  }
+  server.fill_spill_area();
   EXPECT_GT(server.rewrite_blocks_during_copy(2), kExtentCount);
   server.expect_blocks(2);
+}
+
+TEST(SpillTest, RoundSpillsItsRemainingBlocksOnceItIsUrgent) {
+  SpillingServer server;
+  server.bind_disk(0);
+  EXPECT_LE(server.count_destaging_seeks([&] { server.rewrite_blocks_during_pause(2); }), 2);
+  server.expect_blocks(2);
+}
+
+TEST(SpillTest, DirectWriteDoesNotAwaitAnUrgentRoundThatCannotSpill) {
+  SpillingServer server;
+  server.fill_spill_area();
+  server.rewrite_blocks_during_pause(2);
+  const TimePoint start_time = get_now();
+  ASSERT_TRUE(server.write(0, make_data_block(0, 1), make_extent(30)));
+  EXPECT_LT(get_now() - start_time, 300ms);
+  server.runtime.run_for(300ms);
+  EXPECT_GT(server.get_statistics(0).dirty_block_count, 0);
 }
 
 TEST(SpillTest, PowerLossDuringTheReturnKeepsEveryBlock) {

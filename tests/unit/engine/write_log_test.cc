@@ -418,6 +418,21 @@ TEST_F(WriteLogTest, PauseOfTheProcessMakesNoWriteDirect) {
   log_write(make_data_block(2, 7));
 }
 
+TEST_F(WriteLogTest, PauseOfTheProcessDuringARequestStallsNoRing) {
+  const uint64_t logged_count = get_statistics(0).logged_write_count;
+  std::optional<Result<void>> result;
+  TaskScope writes;
+  writes.spawn(
+      internal::store_result(get_store().write_block(make_extent(0), make_data_block(0, 5),
+                                                     IoPriority::client, SpaceClass::client),
+                             result));
+  runtime.run_for(1us);
+  runtime.skip_time(1s);
+  runtime.run(writes.join());
+  EXPECT_EQ(get_statistics(0).logged_write_count, logged_count + 1);
+  EXPECT_EQ(get_statistics(kFlash).ring_state, RingState::active);
+}
+
 TEST_F(WriteLogTest, RetryOfAnIncompleteWriteEndsWithItsMark) {
   disks[0].inject_faults({.hang = Hang{}});
   for (const bool is_dropped : {false, true}) {

@@ -30,17 +30,15 @@ Task<Result<void>> Destager::destage_frames(std::deque<Frame>& frames) {
     if (latest == nullptr || get_rank(*latest) <= get_rank(frame)) latest = &frame;
   }
   std::vector<Frame*> data_frames;
-  std::vector<BlockKey> keys;
   for (const auto& [key, frame] : latest_frames) {
     if (!needs_record(*frame)) continue;
     if (frame->block.data.empty()) {
       metadata_.append_logged_record(frame->make_claim(frame->is_damaged ? kLostSlot : kZeroSlot));
     } else {
       data_frames.push_back(frame);
-      keys.push_back(key.block);
     }
   }
-  const Placement placement = spill_policy_.select_placement(keys);
+  Placement placement = select_placement(data_frames, false);
   for (std::span<Frame* const> remaining(data_frames); !remaining.empty();) {
     EVAC_CO_TRY(co_await store_frames(remaining, placement));
     if (remaining.empty()) break;
@@ -63,7 +61,14 @@ bool Destager::needs_record(const Frame& frame) const {
                frame.block.version);
 }
 
-Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Placement placement) {
+Placement Destager::select_placement(std::span<Frame* const> frames, bool is_urgent) {
+  std::vector<BlockKey> keys;
+  keys.reserve(frames.size());
+  for (const Frame* frame : frames) keys.push_back(frame->get_key());
+  return spill_policy_.select_placement(keys, is_urgent);
+}
+
+Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Placement& placement) {
   const uint64_t cache_epoch = scheduler_.get_cache_epoch();
   std::vector<ClaimedFrame> written;
   Result<void> result;
@@ -74,6 +79,9 @@ Task<Result<void>> Destager::store_frames(std::span<Frame* const>& frames, Place
       break;
     if (!stream || (!has_client_priority && is_urgent_())) {
       has_client_priority = is_urgent_();
+      if (has_client_priority && placement == Placement::clustered) {
+        placement = select_placement(frames, true);
+      }
       stream.emplace(scheduler_, has_client_priority ? IoPriority::client : IoPriority::repair,
                      has_client_priority ? IoKind::write : IoKind::destage);
     }

@@ -31,8 +31,10 @@ class Destager {
   };
 
   bool needs_record(const Frame& frame) const;
-  /// Stores as many of the first `frames` as there are free slots for, and removes them.
-  Task<Result<void>> store_frames(std::span<Frame* const>& frames, Placement placement);
+  Placement select_placement(std::span<Frame* const> frames, bool is_urgent);
+  /// Stores as many of the first `frames` as there are free slots for, and removes them. Selects
+  /// `placement` again if the round becomes urgent.
+  Task<Result<void>> store_frames(std::span<Frame* const>& frames, Placement& placement);
   Task<void> flush_cache();
   /// True if a commit of `written` would make room in the full home zone of `extent`.
   bool has_filled_home_zone(std::span<const ClaimedFrame> written, ExtentId extent) const;

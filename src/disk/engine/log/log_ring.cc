@@ -309,8 +309,11 @@ Duration LogRing::get_batch_interval() const {
 }
 
 Task<void> LogRing::run_monitor() {
-  for (;; co_await sleep_for(kRingMonitorInterval)) {
+  for (TimePoint tick_time = get_now();; co_await sleep_until(tick_time)) {
     const TimePoint now = get_now();
+    // A delay of this thread is no stall of the ring, and direct writes would only add to it.
+    if (request_time_) request_time_ = std::min(*request_time_ + (now - tick_time), now);
+    tick_time = now + kRingMonitorInterval;
     if (request_time_ && now - *request_time_ >= options_.stall_timeout) {
       stall_ring(*request_time_);
     } else if (scheduler_.get_device().is_dead() ||
