@@ -1,8 +1,9 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Prints the longest request of each outage in a storm, through NBD and the library.
 
-Needs root and nft; see docs/design/overload.md. The exit status is 1 if an event misses a target. A
-wrong read or a failed request ends the run.
+Needs root and nft; see docs/design/overload.md. The exit status is 1 if an event misses a target,
+or if the storm ends before the outage, which a larger --disk-gib avoids. A wrong read or a failed
+request ends the run.
 """
 
 import argparse
@@ -168,8 +169,7 @@ def measure_event(
         event.outage(cluster, outage_seconds)
         return_time = time.time()
         disks = cluster.get_disks_by_id()
-        if not any(disks[key]["extent_count"] for key in flagged_ids):
-            raise RuntimeError(f"the storm ended in the outage; raise disk_gib={shape.disk_gib}")
+        undrained_count = sum(disks[key]["extent_count"] for key in flagged_ids)
         time.sleep(recovery_target + 2 * WINDOW_SECONDS)
         end_time = time.time()
     traces = {name: RequestTrace(path) for name, path in trace_paths.items()}
@@ -183,8 +183,9 @@ def measure_event(
         RequestTrace(*trace_paths.values()), event_time, return_time, end_time)
     is_met = (max(figures.values()) <= event.longest_request_target_ms
               and recovery_seconds <= recovery_target)
+    result = "missed" if not is_met else "met" if undrained_count else "no storm"
     return figures | {"target_ms": event.longest_request_target_ms, "recovery_s": recovery_seconds,
-                      "target_s": recovery_target, "result": "met" if is_met else "missed"}
+                      "target_s": recovery_target, "undrained": undrained_count, "result": result}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -223,7 +224,7 @@ def main() -> int:
         print(f"{name:18}", *(f"{value:>10}" for value in row.values()), flush=True)
         results.append(row["result"])
     shutil.rmtree(cluster.directory)
-    return int("missed" in results)
+    return int(set(results) != {"met"})
 
 
 if __name__ == "__main__":
