@@ -19,6 +19,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A restart just after a cutover, beside a dead server, stopped the extent](cutovers-3-restart-after-cutover.md)
 - [A restarted member reverted its copy of an acknowledged write](seed-32713-acknowledged-copy-is-reverted.md)
 - [A rollback to a former membership revived a discarded write if the record space was full](history-10-full-record-space-revives-write.md)
+- [A merge of missed writes changed a snapshot](snapshots-merge-changes-snapshot.md)
 - [An accepted salvage undid trims in snapshots](snapshots-salvage-undoes-trims.md)
 - [A salvage revived a discarded write](history-9-salvage-revives-discarded-write.md)
 - [A second restart beside a stopped server blocked their common extents](restarts-1-second-restart-loses-continuity.md)

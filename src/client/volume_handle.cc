@@ -5,6 +5,8 @@
 namespace evac {
 namespace {
 
+/// The revisions of a rebuilt map, and so the limits of its snapshots, are above this one.
+constexpr Layer kLastOriginalLayer{UINT32_MAX};
 constexpr size_t kRunsInParallel = 64;
 constexpr size_t kExtentsInParallel = 16;
 constexpr size_t kMaximumExtentsPerAllocationQuery = 256;
@@ -273,9 +275,23 @@ Task<Result<std::vector<ChangeRun>>> VolumeHandle::get_changes(Uuid base_uuid, u
     co_return make_error(ErrorCode::not_found, "volume '{}' has no earlier snapshot with uuid={}",
                          record_.name, base_uuid);
   }
-  co_return co_await describe_blocks<ChangeRun, BlockChange>(
-      {offset, length},
-      [&](ExtentRange range) { return blocks_.find_changes(range, base->limit, limit_); });
+  const auto find_changes = [&](ExtentRange range) -> Task<Result<std::vector<BlockChange>>> {
+    std::vector<BlockChange> changes =
+        EVAC_CO_TRY(co_await blocks_.find_changes(range, base->limit, limit_));
+    const auto is_beyond_base = [&](uint32_t index) {
+      return blocks_.get_block_number(range, index) * kBlockSize >= base->size_bytes;
+    };
+    // The blocks of a growth that a rebuild had missed are in the layers of its snapshots.
+    if (base->limit <= kLastOriginalLayer || !is_beyond_base(range.block_count - 1))
+      co_return changes;
+    const ReadView view = EVAC_CO_TRY(co_await prepare_read(range));
+    const HoleMap holes = EVAC_CO_TRY(co_await blocks_.find_holes(range, view));
+    for (uint32_t index = 0; index < range.block_count; ++index) {
+      if (is_beyond_base(index) && !holes.is_hole[index]) changes[index] = BlockChange::data;
+    }
+    co_return changes;
+  };
+  co_return co_await describe_blocks<ChangeRun, BlockChange>({offset, length}, find_changes);
 }
 
 }  // namespace evac

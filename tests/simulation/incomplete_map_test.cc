@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
+#include "client/changed_ranges.h"
 #include "controller/recovery/extent_evidence.h"
 #include "protocol/loss_messages.h"
+#include "protocol/snapshot_messages.h"
 #include "protocol/storage_messages.h"
 #include "simulation/map_recovery_fixture.h"
 #include "support/journal_damage.h"
@@ -144,6 +146,25 @@ class IncompleteMapTest : public MapRecoveryTest {
     co_return {};
   }
 
+  /// Returns the servers that the rebuild has missed, which alone have the value 2.
+  Task<Result<std::vector<Machine*>>> rebuild_without_overwrite() {
+    EVAC_CO_TRY(co_await create_volume(1));
+    std::vector<Machine*> outdated = members_;
+    outdated.back() = list_other_servers(members_).front();
+    for (Machine* server : outdated) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, outdated));
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    EVAC_CO_TRY(co_await take_snapshot("missed"));
+    EVAC_CO_TRY(co_await rebuild_from(outdated));
+    co_return list_other_servers(outdated);
+  }
+
+  Task<Result<CreateSnapshotRequest::Response>> take_snapshot(std::string name,
+                                                              Uuid id = get_random().draw_uuid()) {
+    return call_controller(CreateSnapshotRequest{"scans", std::move(name), id}, 2min);
+  }
+
   Task<Result<void>> expect_values(ValueCounts expected) {
     const ValueCounts counts = EVAC_CO_TRY(co_await count_values("scans", 2));
     EXPECT_EQ(counts, expected);
@@ -257,6 +278,52 @@ TEST_F(IncompleteMapTest, GrowthIsRefusedUntilTheMissedDisksAreReconciled) {
     EVAC_CO_TRY(co_await call_controller(growth));
     const ValueCounts counts = EVAC_CO_TRY(co_await count_values("scans", 2));
     EXPECT_EQ(counts, (ValueCounts{{1, 1}, {2, 1}}));
+    co_return {};
+  });
+}
+
+TEST_F(IncompleteMapTest, SnapshotIsRefusedUntilTheMissedWritesAreTakenIn) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_overwrite());
+    const auto refused = co_await take_snapshot("during");
+    EXPECT_THAT(refused ? "" : refused.error().message, testing::HasSubstr("later writes"));
+    co_await start_servers(holders);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await take_snapshot("after"));
+    EVAC_CO_TRY(co_await expect_value("scans/missed", 2, 1));
+    co_return co_await expect_value("scans/after", 2, 1);
+  });
+}
+
+TEST_F(IncompleteMapTest, SnapshotWithoutTheMissedWritesIsASecondHistory) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_overwrite());
+    EVAC_CO_TRY(co_await set_unreconciled(holders, false));
+    EVAC_CO_TRY(co_await take_snapshot("during"));
+    EVAC_CO_TRY(co_await set_unreconciled(holders, true));
+    EVAC_CO_TRY(co_await expect_value("scans/during", 1, 1));
+    co_await start_servers(holders);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_EQ(load_map().get_unconfirmed_extents().size(), 1U);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
+    EVAC_CO_TRY(co_await expect_value("scans", 2, 1));
+    co_return co_await expect_value("scans/during", -1, 1);
+  });
+}
+
+TEST_F(IncompleteMapTest, MissedGrowthIsAChangeSinceASnapshotWithoutIt) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_growth());
+    EVAC_CO_TRY(co_await fill_volume("scans", 1, 1));
+    const Uuid base{1, 1};
+    EVAC_CO_TRY(co_await take_snapshot("during", base));
+    co_await start_servers(holders);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await take_snapshot("after"));
+    const auto client = create_client();
+    const auto snapshot = EVAC_CO_TRY(co_await client->open_volume("scans/after"));
+    const ChangedRanges changes = EVAC_CO_TRY(co_await list_changed_ranges(*snapshot, base));
+    EXPECT_EQ(count_data_bytes(changes), kBlockSize);
     co_return {};
   });
 }

@@ -31,8 +31,11 @@ Revision find_highest_revision(const VolumeEvidence& found) {
 /// A rebuild starts all epochs and generations at its base, and an owner takes a higher generation.
 Epoch find_first_unwritten_epoch(const VolumeEvidence& found, Revision recorded_base) {
   const uint64_t base = std::to_underlying(recorded_base);
-  const bool is_unwritten =
-      found.record && !found.record->is_shared && found.record->generation == Generation{base};
+  // A snapshot counts as a write, because the writes that a merge takes in would change it.
+  const auto is_later = [&](const Boundary& boundary) { return boundary.limit >= Layer{base}; };
+  const bool is_unwritten = found.record && !found.record->is_shared &&
+                            found.record->generation == Generation{base} &&
+                            std::ranges::none_of(found.record->layers.boundaries, is_later);
   return Epoch{is_unwritten ? base : UINT64_MAX};
 }
 

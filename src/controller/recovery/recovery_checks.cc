@@ -26,6 +26,18 @@ std::string format_disk_ids(const std::vector<DiskId>& ids) {
                      ids.size() > kMaximumListedDisks ? " and others" : "");
 }
 
+Result<void> check_no_missed_disks(const MapState& state, const VolumeRecord& volume,
+                                   std::string_view action, std::string_view missed_change) {
+  if (volume.id > state.get_cluster()->last_recovered_volume) return {};
+  const std::vector<DiskId> ids = list_unreconciled_disks(state);
+  if (ids.empty()) return {};
+  return make_error(ErrorCode::conflict,
+                    "volume '{}' cannot {}, because the map was rebuilt without disks that can "
+                    "hold {}: {}. Start their servers and run `evac map reconcile`. "
+                    "If the disks are destroyed, run `evac disk fail` and `evac disk remove`",
+                    volume.name, action, missed_change, format_disk_ids(ids));
+}
+
 }  // namespace
 
 std::vector<IncompleteVolume> list_incomplete_volumes(const MapState& state) {
@@ -65,14 +77,13 @@ std::optional<std::string> describe_unreconciled_disks(const MapState& state) {
 }
 
 Result<void> check_no_missed_growth(const MapState& state, const VolumeRecord& volume) {
-  if (volume.id > state.get_cluster()->last_recovered_volume) return {};
-  const std::vector<DiskId> ids = list_unreconciled_disks(state);
-  if (ids.empty()) return {};
-  return make_error(ErrorCode::conflict,
-                    "volume '{}' cannot grow, because the map was rebuilt without disks that can "
-                    "hold an earlier growth: {}. Start their servers and run `evac map reconcile`. "
-                    "If the disks are destroyed, run `evac disk fail` and `evac disk remove`",
-                    volume.name, format_disk_ids(ids));
+  return check_no_missed_disks(state, volume, "grow", "an earlier growth");
+}
+
+Result<void> check_no_missed_writes(const MapState& state, const VolumeRecord& volume) {
+  const Generation base{std::to_underlying(state.get_cluster()->revision_base)};
+  if (volume.sessions.claimed_generation >= base) return {};
+  return check_no_missed_disks(state, volume, "get a snapshot", "later writes and snapshots");
 }
 
 void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,

@@ -17,6 +17,10 @@ std::optional<std::string> describe_unreconciled_disks(const MapState& state);
 /// version floors of new extents with the same indices would outrank their blocks in a merge.
 Result<void> check_no_missed_growth(const MapState& state, const VolumeRecord& volume);
 
+/// Fails with `conflict` if a reconciliation could still take in the writes and snapshots that
+/// unreconciled disks hold of `volume`. A new snapshot would make them a second history.
+Result<void> check_no_missed_writes(const MapState& state, const VolumeRecord& volume);
+
 /// Adds the health checks that compare the map with the disks. Their codes start with "map_".
 void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,
                          std::vector<HealthCheck>& checks);

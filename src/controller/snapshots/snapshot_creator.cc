@@ -2,6 +2,7 @@
 
 #include "config/units.h"
 #include "controller/map/volume_update.h"
+#include "controller/recovery/recovery_checks.h"
 #include "controller/services/record_wait.h"
 #include "controller/services/volume_usage_service.h"
 #include "controller/snapshots/snapshot_update.h"
@@ -62,6 +63,7 @@ Task<Result<std::vector<VolumeId>>> record_creation(ControllerState& controller,
       creation.members.push_back(volume.id);
     }
     if (has_requested_snapshot(members.front(), 0, request.id)) return {};
+    for (const VolumeRecord& volume : members) EVAC_TRY(check_no_missed_writes(state, volume));
     creation.group = members.front().name != request.target ? request.target : "";
     EVAC_TRY(request_snapshot(members, creation));
     add_creation_step(transaction, state, members);
