@@ -174,6 +174,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [With TLS, the library crashed its process at exit and deadlocked a forked child](client-2-9-library-exit-and-fork.md)
 - [Doubtful reads delayed writes for seconds](seed-500000111-doubtful-reads-delay-writes.md)
 - [Writes timed out in a burst on healthy hard disks](journal-7-write-timeout-in-burst.md)
+- [Writes waited 4 s for an exhausted ring](seed-780001972-exhausted-ring.md)
 
 ## Disk engine
 

@@ -720,5 +720,35 @@ TEST(HardDiskLogTest, BusyServerWithTwoDisksIsNotSlowerThanWithDirectWrites) {
   EXPECT_LE(logged_latency_ms, direct_latency_ms);
 }
 
+TEST(SmallRingTest, WritesDoNotWaitAfterRelocationsHaveUsedUpItsSpareFrames) {
+  constexpr uint32_t kRunBlockCount = 7;
+  LoggedServer server(3, /*has_flash=*/false, /*seed=*/0, 8 * kMiB);
+  // One ring of 28 frames, of which 4 are spare, takes all writes.
+  server.options.ring_slot_divisor = 4;
+  server.options.turn_time = 1h;
+  server.restart();
+  server.disks[0].store->set_log_host_eligible(false);
+  for (const size_t disk_index : {0, 1}) server.bind_disk(disk_index);
+  const auto write_run = [&](size_t disk_index) {
+    std::vector<Block> blocks;
+    blocks.reserve(kRunBlockCount);
+    for (uint32_t index = 0; index < kRunBlockCount; ++index) {
+      blocks.push_back(make_data_block(index, ++server.binding_counter));
+    }
+    return server.runtime.run(server.disks[disk_index].store->write_blocks(
+        make_extent(0), std::move(blocks), IoPriority::client, SpaceClass::client));
+  };
+  server.disks[0].inject_faults({.hang = Hang{}});
+  ASSERT_TRUE(write_run(0));
+  Duration longest_time{};
+  for (int count = 0; count < 20; ++count) {
+    const TimePoint start_time = get_now();
+    ASSERT_TRUE(write_run(1));
+    longest_time = std::max(longest_time, get_now() - start_time);
+    server.runtime.run_for(100ms);
+  }
+  EXPECT_LT(to_seconds(longest_time), 0.3);
+}
+
 }  // namespace
 }  // namespace evac::write_log_test

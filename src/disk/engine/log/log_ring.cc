@@ -14,6 +14,8 @@ constexpr uint64_t kMaximumHardDiskRingBytes = 256 * kMiB;
 constexpr uint64_t kUsefulRingSize = 96;
 constexpr uint32_t kSmallRingDivisor = 32;
 constexpr uint64_t kMinimumSpareCount = 4;
+/// One frame and its mark.
+constexpr uint64_t kMinimumRelocationSpace = 2;
 constexpr Duration kRingMonitorInterval = 50ms;
 constexpr Duration kRingRetryInterval = 100ms;
 /// A hard disk waits this long for another frame before it seeks away from its ring.
@@ -316,7 +318,7 @@ Task<void> LogRing::run_monitor() {
     tick_time = now + kRingMonitorInterval;
     if (request_time_ && now - *request_time_ >= options_.stall_timeout) {
       stall_ring(*request_time_);
-    } else if (scheduler_.get_device().is_dead() ||
+    } else if (scheduler_.get_device().is_dead() || is_exhausted() ||
                (!queue_.empty() && now - queue_.front().arrival_time >= options_.full_timeout)) {
       stall_ring(now - options_.stall_timeout);
     } else if (state_ == RingState::stalled && now >= rest_end_time_ &&
@@ -349,11 +351,17 @@ void LogRing::publish_fill_level() {
 
 bool LogRing::can_relocate() {
   const uint64_t free_count = get_free_count();
-  if (previous_.is_relocation || free_count < 2 || free_count > size_ / 2) return false;
+  if (previous_.is_relocation || free_count < kMinimumRelocationSpace || free_count > size_ / 2)
+    return false;
   if (free_count <= spare_count_) return pins_.size() + 2 * spare_count_ <= size_;
   // A ring that is over half full makes all its disks destage at once.
   return pins_.size() <= size_ / 4 &&
          find_entry(pins_.begin()->second)->arrival_time < get_now() - options_.maximum_frame_age;
+}
+
+bool LogRing::is_exhausted() {
+  return !queue_.empty() && get_free_count() < kMinimumRelocationSpace && !request_time_ &&
+         !has_work();
 }
 
 bool LogRing::has_work() {

@@ -94,6 +94,9 @@ class LogRing {
   /// True if the ring is full, and appending its oldest frames again would make room. So a disk
   /// that cannot destage delays no other disk. Overdue frames are moved from a half-full ring.
   bool can_relocate();
+  /// True if frames wait although the marks of relocations have used up the spare frames. The
+  /// oldest frame can belong to the waiting write, and then is never released.
+  bool is_exhausted();
   bool has_work();
   /// Moves up to `frame_limit` frames into `current_`, and returns the pages of that request.
   std::vector<Buffer> start_request(uint64_t frame_limit);
