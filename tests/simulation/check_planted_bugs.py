@@ -58,9 +58,12 @@ def check_directed_test(program: Path, unmodified_program: Path, test_filter: st
 
 
 def check_property(program: Path, property_name: str) -> str:
-    output = subprocess.run([str(program), "--count=300"], capture_output=True, text=True).stdout
-    failure = re.search(rf"FAILED (seed=\d+ property={property_name}) ", output)
-    return f"caught by {failure[1]}" if failure else f"MISSED by property={property_name}"
+    for seed in range(1, 301):
+        command = [str(program), f"--seed={seed}", "--count=1"]
+        output = subprocess.run(command, capture_output=True, text=True).stdout
+        if failure := re.search(rf"FAILED (seed=\d+ property={property_name}) ", output):
+            return f"caught by {failure[1]}"
+    return f"MISSED by property={property_name}"
 
 
 def find_outdated_bugs(bugs: dict[str, dict[str, str]]) -> list[str]:

@@ -192,5 +192,35 @@ TEST(CommitPositionTest, IncludesNoPositionOfAnotherHistory) {
   EXPECT_FALSE(end.includes_position({.session_id = 2, .sequence = 9, .checksum = 8}));
 }
 
+class CatchUpTest : public ScriptedExtentTest {
+ protected:
+  static constexpr uint32_t kBlockCount = 256;
+
+  CatchUpTest() : ScriptedExtentTest({.extent_blocks = kBlockCount, .keeps_runtime_files = true}) {}
+};
+
+TEST_F(CatchUpTest, ReadBesideADeadServerDoesNotAwaitTheCopiesOfARestartedMember) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    extent = {EVAC_CO_TRY(co_await create_volume(client, "volume", kBlockCount * kBlockSize)).id};
+    entry = *map.find_entry(extent);
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(kSavedValue)));
+    Machine& restarted = get_server(entry.current[0]);
+    restarted.stop_process(StopKind::kill);
+    for (uint32_t index = 0; index < kBlockCount; ++index) {
+      EVAC_CO_TRY(co_await volume->write(index * kBlockSize, make_block(kLatestValue)));
+    }
+    // No cutover ends the wait, and the catch-up takes over 30 s.
+    database.set_conditions({.read_only_key = make_page_key(extent)});
+    fabric.limit_bandwidth(restarted.get_host(), 500e3);
+    get_server(entry.current[1]).stop_process(StopKind::power_loss);
+    co_await sleep_for(kStartTime);
+    restarted.start_process();
+    const auto chunks = EVAC_CO_TRY(co_await run_with_timeout(10s, volume->read(0, kBlockSize)));
+    EXPECT_EQ(chunks[0].get_span().back(), std::byte{kLatestValue});
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::continuity_test

@@ -391,6 +391,34 @@ TEST_F(SharedWriteOrderTest, BlockStatusFollowsTheBoundsOfTrimRanges) {
   });
 }
 
+TEST_F(SharedWriteOrderTest, TrimsOfHolesWaitWhileNoFloorCanBeRaised) {
+  const auto script = [&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
+    const auto change_peer_links = [&](auto change_link) {
+      for (const Machine& source : cluster.get_servers()) {
+        for (const Machine& target : cluster.get_servers()) {
+          if (&source != &target) (fabric.*change_link)(source.get_host(), target.get_host());
+        }
+      }
+    };
+    change_peer_links(&NetworkFabric::block_link);
+    constexpr uint64_t kRequestSize = 2 * kBlockSize;
+    std::optional<Result<void>> result;
+    TaskScope trims;
+    trims.spawn(internal::store_result(run_concurrently(kVolumeSize / kRequestSize, 32,
+                                                        [&](size_t index) {
+                                                          return volume.write_zeroes(
+                                                              index * kRequestSize, kRequestSize);
+                                                        }),
+                                       result));
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(result);
+    change_peer_links(&NetworkFabric::unblock_link);
+    co_await trims.join();
+    co_return *result;
+  };
+  EXPECT_EQ(run_and_read(script), 0);
+}
+
 /// The parameters are the size of each request, and whether a server is dead.
 class SharedTrimTest : public SharedWriteOrderTest,
                        public testing::WithParamInterface<std::tuple<uint64_t, bool>> {};
