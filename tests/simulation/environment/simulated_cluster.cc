@@ -145,9 +145,12 @@ Task<Result<std::unique_ptr<BlockStore>>> SimulatedCluster::open_store(
     size_t server_index, std::string path, std::unique_ptr<Device> device, StoreOptions options) {
   // The disks are too small for a default cache.
   if (layout_.write_log) options.read_cache_bytes = 4 * kBlockSize;
+  DiskSlot& slot = *find_slot(server_index, path);
+  ++slot.opening_count;
   auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
-  co_return wrap_store_ ? wrap_store_(*find_slot(server_index, path), std::move(store))
-                        : std::move(store);
+  if (wrap_store_) store = wrap_store_(slot, std::move(store));
+  slot.opening_count = 0;
+  co_return store;
 }
 
 DiskSlot& SimulatedCluster::add_slot(size_t server_index, std::string path) {

@@ -58,6 +58,8 @@ struct DiskSlot {
   bool is_missing = false;
   /// The path does not exist, and the server cannot create it.
   bool is_unplugged = false;
+  /// The openings that have started since a store was last open, including the present one.
+  uint32_t opening_count = 0;
 };
 
 /// The production storage servers and three production controllers, on one map database.

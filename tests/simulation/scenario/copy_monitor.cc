@@ -163,7 +163,9 @@ Result<void> CopyMonitor::check_retained_versions(DiskId id, const BlockStore& s
 void CopyMonitor::observe_open(BlockStore& store) {
   DiskContents& disk = disks_[store.get_uuid()];
   log_message(LogLevel::debug, "opened store: uuid={}", store.get_uuid());
-  for (const Uuid host : store.get_log_statistics().opening_hosts) {
+  std::vector<Uuid> hosts = std::exchange(disk.possible_hosts, {});
+  std::ranges::copy(store.get_log_statistics().opening_hosts, std::back_inserter(hosts));
+  for (const Uuid host : hosts) {
     const auto fault = faulty_log_hosts_.find(host);
     const bool is_faulty = fault != faulty_log_hosts_.end();
     if ((is_faulty && fault->second) ||

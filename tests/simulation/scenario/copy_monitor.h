@@ -45,6 +45,8 @@ class CopyMonitor : public StoreObserver {
   /// Exempts a disk that opens as salvaged while it is bound to the ring of `host`, or is `host`.
   /// Only a rollback or damage, which `is_altered` names, can change its blocks without a salvage.
   void record_log_fault(Uuid host, bool is_altered) { faulty_log_hosts_[host] |= is_altered; }
+  /// The next opening of `disk` counts as bound to `host`.
+  void record_possible_replay(Uuid disk, Uuid host) { disks_[disk].possible_hosts.push_back(host); }
   /// From now on the disk holds nothing, unless a store opens it again.
   void record_data_loss(Uuid disk);
   /// True if every block has three copies without the exemptions.
@@ -86,6 +88,7 @@ class CopyMonitor : public StoreObserver {
     /// Null while the disk is closed.
     BlockStore* store = nullptr;
     bool is_lost = false;
+    std::vector<Uuid> possible_hosts;
     /// What the store reported when it was closed.
     std::map<BlockAddress, Version> closed_versions;
     /// Present while the disk is exempt: the highest versions that it has reported.

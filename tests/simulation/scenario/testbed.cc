@@ -64,6 +64,7 @@ Testbed::Testbed(uint64_t seed)
       cluster(simulator, fabric, database, plan.layout,
               [this](DiskSlot& slot, std::unique_ptr<BlockStore> store) {
                 image_uuids[slot.image] = store->get_uuid();
+                if (slot.opening_count > 1) record_possible_replays(slot);
                 return create_observed_store(std::move(store), monitor);
               }),
       workload(simulator, plan, map, monitor, cluster.get_controller_addresses()),
@@ -105,6 +106,14 @@ void Testbed::observe_commit(const std::vector<KeyValue>& changes, Revision revi
   if (removed_disks.empty()) return;
   former_members = std::move(removed_disks);
   cutover_committed.notify_all();
+}
+
+void Testbed::record_possible_replays(const DiskSlot& slot) {
+  for (const DiskSlot& other : cluster.get_slots()) {
+    const auto host = image_uuids.find(other.image);
+    if (other.server_index != slot.server_index || host == image_uuids.end()) continue;
+    monitor.record_possible_replay(image_uuids.at(slot.image), host->second);
+  }
 }
 
 const DiskRecord* Testbed::find_record(const DiskSlot& slot) const {
