@@ -61,6 +61,8 @@ def test_secondary_follows_with_a_reader_certificate_and_inherits_retention(star
     assert "last one" in get_error(second, "snapshot", "delete", "scans/nightly-2")
     assert "secondary" in get_error(second, "volume", "revert", "scans", "nightly")
     assert "not demoted" in get_error(first, "mirror", "start", "scans", "--from", second.path)
+    assert "already a secondary" in get_error(second, "mirror", "start", "scans",
+                                              "--from", first.path)
     assert "can still be written" in get_error(second, "mirror", "promote", "scans")
 
 

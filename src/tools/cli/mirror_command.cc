@@ -63,6 +63,11 @@ Result<void> create_missing_volumes(ClusterSession& session, const MirrorOptions
       creations.back().transfer = {
           .source = kMirrorStartSource,
           .command = fmt::format("evac mirror start {} --from {}", options.name, options.source)};
+    } else if (existing->mirror.role == MirrorRole::secondary) {
+      return make_error(ErrorCode::already_exists,
+                        "volume '{}' is already a secondary; `evac mirror status` shows its "
+                        "source. For another source, run `evac mirror demote` first",
+                        source.name);
     } else if (existing->mirror.role != MirrorRole::demoted &&
                !(existing->transfer && existing->transfer->source == kMirrorStartSource)) {
       return make_error(ErrorCode::conflict,
