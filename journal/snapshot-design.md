@@ -107,6 +107,14 @@ snapshot waits for a sweep, the volume's absent members get no grace period, and
 The drains differ in size, so a fixed start and end probably explain the higher rate; snapshots add no visible seeks. The latencies compare nothing: all three runs *without*
 snapshots were overloaded. The cause is untraced. Their overwrites follow each other without the pauses for snapshots, so a backlog from the set-up is one guess.
 
+That overload did not recur with the default optimization, at a load average of 30 to 160. These are three alternating runs each:
+
+| Figure | Without snapshots | With 100 |
+|---|---|---|
+| Read p99, ms | 37, 44, 35 | 35, 36, 34 |
+| Write p99, ms | 130, 221, 116 | 117, 118, 112 |
+| Drain, MB/s | 213, 220, 181 (1.1 GB) | 252, 248, 251 (2.2 GB) |
+
 ## Simulation
 
 Half of the seeds take snapshots. A quorum read hides one wrong replica, so the monitor also checks three copies of each snapshot's block after every step of a store.

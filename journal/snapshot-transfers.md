@@ -67,7 +67,8 @@ So a clone beside that load is six times slower than before. On the idle disks i
 ## Not built
 
 - An interrupted first pull, clone or restore copies everything again. Resuming needs a durable position, or checksums of the target's blocks.
-- A transfer uses one client thread.
+- A transfer uses one client thread, apart from the workers for large buffers. With a build optimized for size on an overloaded host, `bench/snapshots/run.py transfers` gave 240 to 980 MB/s.
+  With the default optimization and a load average of about 35 on 32 cores, backups took 1,186, 924 and 906 MB/s, restores 753, 981 and 795, and clones 735, 1,026 and 788. No idle host was measured.
 
 ## Three faults from a review
 
