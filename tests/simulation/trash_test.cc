@@ -59,5 +59,39 @@ TEST_F(TrashTest, PurgesOnlyAfterLeadersHaveCountedTheWholeRetention) {
   });
 }
 
+TEST_F(TrashTest, KeepsAVolumeWhileASnapshotIsLockedOrHeld) {
+  script_timeout = 3 * kTrashRetention;
+  run_script([](Network& /*network*/) -> Task<Result<void>> {
+    constexpr Duration kLockEndTime = 30 * 24h;
+    constexpr VolumeId kLockedId{1};
+    constexpr VolumeId kHeldId{2};
+    LocalMapStore store;
+    MapCache cache(store, Revision::none);
+    const auto follow_map = [&]() -> Task<void> { std::ignore = co_await cache.run(); };
+    TaskScope tasks;
+    tasks.spawn(follow_map());
+    co_await sleep_for(1s);
+    for (const VolumeId id : {kLockedId, kHeldId}) {
+      SnapshotRecord snapshot;
+      if (id == kLockedId) snapshot.lock_end_time.emplace().cluster_time = kLockEndTime;
+      if (id == kHeldId) snapshot.holds.emplace_back("legal");
+      VolumeRecord volume{.id = id, .state = VolumeState::trashed, .trash_time_left = 3h};
+      volume.snapshots.records.push_back(std::move(snapshot));
+      EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(make_volume_key(id), volume)}}));
+    }
+    tasks.spawn(empty_trash(cache));
+
+    for (const Duration cluster_time : {kLockEndTime - 1s, kLockEndTime}) {
+      EVAC_CO_TRY(
+          co_await cache.commit({.changes = {encode_record(kClusterTimeKey, cluster_time)}}));
+      co_await sleep_for(6h);
+      const bool is_locked = cluster_time < kLockEndTime;
+      EXPECT_EQ(cache.get_state().find_volume(kLockedId) != nullptr, is_locked);
+      EXPECT_NE(cache.get_state().find_volume(kHeldId), nullptr);
+    }
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::trash_test
