@@ -309,9 +309,9 @@ void MapState::advance_revision(Revision revision) {
   }
   revision_ = revision;
   for (const VolumeId id : std::exchange(unlogged_volumes_, {})) {
-    DiskBitset members = collect_members(id);
+    const DiskBitset members = collect_members(id);
     changes_.volume_members.insert_disks(members);
-    volume_log_.add_change(revision, id, std::move(members));
+    volume_log_.add_change(revision, id, members);
   }
 }
 

@@ -1,6 +1,6 @@
 #include "map/volume_change_log.h"
 
-#include <bit>
+#include <algorithm>
 
 namespace evac {
 
@@ -19,11 +19,36 @@ std::vector<DiskId> DiskBitset::list_disks() const {
   return disks;
 }
 
-void VolumeChangeLog::add_change(Revision revision, VolumeId volume, DiskBitset members) {
-  changes_.push_back({revision, volume, std::move(members)});
+void VolumeChangeLog::add_change(Revision revision, VolumeId volume, const DiskBitset& members) {
+  const uint64_t offset = (erased_count_ + changes_.size()) % kBlockLength;
+  if (offset == 0) blocks_.emplace_back();
+  std::vector<uint64_t>& masks = blocks_.back();
+  const std::vector<DiskId> disks = members.list_disks();
+  if (!disks.empty() && std::to_underlying(disks.back()) >= masks.size()) {
+    masks.reserve(std::to_underlying(disks.back()) + 1);
+    masks.resize(std::to_underlying(disks.back()) + 1);
+  }
+  for (const DiskId disk : disks) masks[std::to_underlying(disk)] |= uint64_t{1} << offset;
+  changes_.push_back({revision, volume});
   if (changes_.size() <= kCapacity) return;
   start_revision_ = changes_.front().revision;
   changes_.pop_front();
+  if (++erased_count_ % kBlockLength == 0) blocks_.pop_front();
+}
+
+uint64_t VolumeChangeLog::find_first_index(Revision revision) const {
+  const auto first = std::ranges::upper_bound(changes_, revision, {}, &Change::revision);
+  return erased_count_ + (first - changes_.begin());
+}
+
+uint64_t VolumeChangeLog::merge_masks(std::span<const DiskId> disks, uint64_t block_index) const {
+  const std::vector<uint64_t>& masks =
+      blocks_[block_index / kBlockLength - erased_count_ / kBlockLength];
+  uint64_t mask = 0;
+  for (const DiskId disk : disks) {
+    if (std::to_underlying(disk) < masks.size()) mask |= masks[std::to_underlying(disk)];
+  }
+  return mask;
 }
 
 }  // namespace evac
