@@ -129,13 +129,17 @@ class Shard {
     for (TimePoint next_health_time;;) {
       const bool includes_health = get_now() >= next_health_time;
       if (includes_health) next_health_time = get_now() + kHealthInterval;
-      const HeartbeatRequest request = make_heartbeat(includes_health);
+      HeartbeatRequest request = make_heartbeat(includes_health);
+      request.has_other_source = &controller != &controllers_.get_update_source();
       ++counters_.heartbeat_count;
       std::vector<Task<Outcome>> tasks;
       tasks.push_back(call_controller(controller, request));
       tasks.push_back(detect_change(request));
       const Outcome outcome = co_await wait_for_first(std::move(tasks));
       if (!outcome) continue;
+      if (!*outcome || (*outcome)->is_busy) {
+        controllers_.avoid_update_source(controller, instance_.low);
+      }
       if (*outcome) {
         apply_update(**outcome);
       } else if (is_transient(outcome->error().code)) {

@@ -98,12 +98,7 @@ class Controller {
 
   /// Returns when the controller has to start again.
   Task<Result<StartParameters>> run() {
-    server_->set_authorizer([this](const RpcPeer& peer, uint16_t method) -> Result<void> {
-      EVAC_TRY(check_controller_access(peer, method, options_.certificate_name));
-      EVAC_TRY(upgrade_service_.check_method(Method{method}));
-      EVAC_TRY(revocation_service_.check_operator(peer, method));
-      return rate_limiter_.admit_request(peer, method);
-    });
+    server_->set_authorizer(std::bind_front(&Controller::authorize_request, this));
     EVAC_CO_TRY(start_listening());
     TaskScope tasks;
     tasks.spawn(state_.fleet.run());
@@ -115,12 +110,26 @@ class Controller {
   }
 
  private:
+  Result<void> authorize_request(const RpcPeer& peer, uint16_t method) {
+    EVAC_TRY(check_controller_access(peer, method, options_.certificate_name));
+    EVAC_TRY(upgrade_service_.check_method(Method{method}));
+    EVAC_TRY(revocation_service_.check_operator(peer, method));
+    return rate_limiter_.admit_request(peer, method);
+  }
+
+  Task<Result<HeartbeatRequest::Response>> answer_heartbeat(const HeartbeatRequest& request,
+                                                            const RpcServer::Peer& peer) {
+    EVAC_CO_TRY(authorize_request(*peer, std::to_underlying(Method::heartbeat)));
+    co_return co_await shard_service_.answer_heartbeat(request, peer);
+  }
+
   Result<void> start_listening() {
     if (thread_options_ == nullptr) {
       server_->start(EVAC_TRY(network_.listen(options_.listen_address)));
       return {};
     }
-    threads_.emplace(*server_, *thread_options_);
+    threads_.emplace(*server_, std::bind_front(&Controller::answer_heartbeat, this),
+                     *thread_options_);
     state_.cache.set_view_listener(
         [this](const auto& update) { threads_->publish_update(update); });
     return threads_->listen(options_.listen_address);

@@ -1,6 +1,7 @@
 #include "protocol/controller_client.h"
 
 #include "base/backoff.h"
+#include "base/checksum.h"
 #include "protocol/invocation_id.h"
 #include "protocol/method.h"
 
@@ -19,6 +20,8 @@ constexpr Backoff::Growth kOverloadGrowth{2s, 8};
 /// A request that is refused for overload is retried this long, whatever its timeout. A caller that
 /// repeated it would start again with the shortest delay.
 constexpr Duration kOverloadTimeout = 20s;
+/// Each such refusal also restarts the timeout, up to this multiple of it in all.
+constexpr int kOverloadTimeoutFactor = 12;
 
 }  // namespace
 
@@ -35,6 +38,12 @@ ControllerClient::ControllerClient(RpcClientPool& connections,
 }
 
 void ControllerClient::begin_invocation() { invocation_id_ = get_random().draw_uuid().low; }
+
+void ControllerClient::avoid_update_source(const RpcClient& controller, uint64_t hash) {
+  const size_t count = connections_.size();
+  if (count == 1 || &controller != &get_update_source()) return;
+  source_index_ = (source_index_ + 1 + mix_bits(hash + source_index_) % (count - 1)) % count;
+}
 
 size_t ControllerClient::choose_first_index(std::optional<uint64_t> affinity) const {
   const size_t first_index = affinity.value_or(preferred_index_) % connections_.size();
@@ -81,7 +90,11 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
         if (!answer) answer = std::move(frame);
         co_return;
       }
-      if (is_overloaded) deadline = std::max(deadline, start_time + kOverloadTimeout);
+      if (is_overloaded) {
+        const TimePoint limit = start_time + kOverloadTimeoutFactor * timeout;
+        deadline = std::max(
+            {deadline, start_time + kOverloadTimeout, std::min(get_now() + timeout, limit)});
+      }
       // A reason given by a controller says more than a refused connection.
       if (last_error.code != ErrorCode::retry || frame.error().code == ErrorCode::retry) {
         last_error = std::move(frame).error();

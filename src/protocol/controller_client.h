@@ -30,6 +30,11 @@ class ControllerClient {
 
   /// One connection for each controller, ordered by address.
   const std::vector<RpcClient*>& get_connections() const { return connections_; }
+  /// The controller that sends a shard its updates of the map while all are backlogged.
+  const RpcClient& get_update_source() const { return *connections_[source_index_]; }
+  /// If `controller` is the source, chooses another one. Different values of `hash` spread the
+  /// shards over them.
+  void avoid_update_source(const RpcClient& controller, uint64_t hash);
 
  private:
   Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request, Duration timeout,
@@ -43,6 +48,7 @@ class ControllerClient {
   std::vector<TimePoint> busy_times_;
   /// The controller that last answered in place of the preferred one.
   size_t preferred_index_;
+  size_t source_index_ = preferred_index_;
   uint64_t invocation_id_ = 0;
 };
 

@@ -257,6 +257,8 @@ struct HeartbeatRequest {
     Uuid timeline;
     /// Those of the next few disks after `address_cursor`, by id.
     std::vector<DiskAddress> addresses;
+    /// The shard should take its updates from another controller.
+    bool is_busy = false;
   };
 
   Uuid cluster_id;
@@ -275,6 +277,9 @@ struct HeartbeatRequest {
   std::vector<DiskId> unloaded_disks;
   /// Set with `unloaded_disks`, whose registrations can have raised `revision` above the view.
   Revision view_revision = Revision::none;
+  /// The shard takes its updates from another controller. While that keeps its view recent, a
+  /// backlogged controller answers with an empty response, whose revision is below the view's.
+  bool has_other_source = false;
 };
 
 }  // namespace evac

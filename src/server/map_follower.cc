@@ -149,9 +149,13 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
   while (true) {
     const bool includes_health = get_now() >= next_health_time;
     if (includes_health) next_health_time = get_now() + kHealthInterval;
-    const HeartbeatRequest request = make_heartbeat(shard, includes_health);
+    HeartbeatRequest request = make_heartbeat(shard, includes_health);
+    request.has_other_source = &controller != &shard.controllers.get_update_source();
     const auto outcome = co_await send_heartbeat(shard, controller, request);
     if (!outcome) continue;
+    if (!*outcome || (*outcome)->is_busy) {
+      shard.controllers.avoid_update_source(controller, shard.instance.low);
+    }
     if (!*outcome) {
       const Error& error = outcome->error();
       if (error.code == ErrorCode::conflict) co_return;

@@ -55,6 +55,7 @@ class ReplicaCaller {
   /// Returns when a heartbeat may be answered because the map changed, at the latest at `deadline`.
   /// Under a stream of commits, each answer then carries the changes of many.
   TimePoint reserve_map_push(TimePoint deadline) { return map_pushes_.reserve_event(deadline); }
+  Duration get_map_push_backlog() const { return map_pushes_.get_backlog(); }
   /// While pushes of the map are backlogged, waits briefly until the shard of `disk` has reached
   /// `revision`. A request that came earlier would make it poll all controllers at once.
   Task<void> wait_for_map_push(DiskId disk, Revision revision) const;

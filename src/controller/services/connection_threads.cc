@@ -28,24 +28,34 @@ class QueueListener final : public Listener {
 };
 
 /// The main thread's server authorizes all other requests.
-Result<void> authorize_lookup(const RpcPeer& peer, uint16_t method) {
-  const bool is_lookup =
-      Method{method} == Method::lookup_extents || Method{method} == Method::lookup_disks;
-  return is_lookup ? check_method_access(peer, method) : Result<void>();
+Result<void> authorize_decoding(const RpcPeer& peer, uint16_t method) {
+  const bool is_decoded = Method{method} == Method::lookup_extents ||
+                          Method{method} == Method::lookup_disks ||
+                          Method{method} == Method::heartbeat;
+  return is_decoded ? check_method_access(peer, method) : Result<void>();
 }
 
 Task<Result<Encoder>> dispatch_owned_request(RpcServer& server, Frame frame, RpcServer::Peer peer) {
   co_return co_await server.dispatch_request(frame, peer);
 }
 
+Task<Result<HeartbeatRequest::Response>> answer_owned_heartbeat(
+    const ConnectionThreads::HeartbeatHandler& handler,
+    std::shared_ptr<const HeartbeatRequest> request, RpcServer::Peer peer) {
+  co_return co_await handler(*request, peer);
+}
+
 }  // namespace
 
 class ConnectionThreads::Worker {
  public:
-  Worker(RpcServer& main_server, std::weak_ptr<TaskScope> main_tasks,
-         const std::optional<TlsContext>& tls)
-      : main_server_(main_server), main_thread_(EventLoop::get_current(), std::move(main_tasks)) {
-    server_->set_authorizer(authorize_lookup);
+  Worker(RpcServer& main_server, const HeartbeatHandler& heartbeat_handler,
+         std::weak_ptr<TaskScope> main_tasks, const std::optional<TlsContext>& tls)
+      : main_server_(main_server),
+        heartbeat_handler_(heartbeat_handler),
+        main_thread_(EventLoop::get_current(), std::move(main_tasks)) {
+    server_->set_authorizer(authorize_decoding);
+    server_->add_method(*this, &Worker::pass_heartbeat);
     server_->set_default_handler(
         [this](Frame& frame, const RpcServer::Peer& peer) { return pass_request(frame, peer); });
     thread_.call([&] {
@@ -78,7 +88,16 @@ class ConnectionThreads::Worker {
     return main_thread_.run_task(dispatch_owned_request(main_server_, std::move(frame), peer));
   }
 
+  Task<Result<HeartbeatRequest::Response>> pass_heartbeat(const HeartbeatRequest& request,
+                                                          const RpcServer::Peer& peer) {
+    // This reference makes the thread that has allocated the copy free it.
+    const auto copy = std::make_shared<const HeartbeatRequest>(request);
+    co_return co_await main_thread_.run_task(
+        answer_owned_heartbeat(heartbeat_handler_, copy, peer));
+  }
+
   RpcServer& main_server_;
+  const HeartbeatHandler& heartbeat_handler_;
   RemoteRunner main_thread_;
   MapView view_;
   std::optional<RpcServer> server_{std::in_place};
@@ -88,10 +107,12 @@ class ConnectionThreads::Worker {
   EventLoopThread thread_;
 };
 
-ConnectionThreads::ConnectionThreads(RpcServer& server, const ConnectionThreadOptions& options)
-    : admission_(options.security.admission) {
+ConnectionThreads::ConnectionThreads(RpcServer& server, HeartbeatHandler heartbeat_handler,
+                                     const ConnectionThreadOptions& options)
+    : admission_(options.security.admission), heartbeat_handler_(std::move(heartbeat_handler)) {
   while (workers_.size() < options.thread_count) {
-    workers_.push_back(std::make_unique<Worker>(server, requests_, options.security.tls));
+    workers_.push_back(
+        std::make_unique<Worker>(server, heartbeat_handler_, requests_, options.security.tls));
   }
 }
 

@@ -3,6 +3,7 @@
 #include "controller/map/map_view.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/cluster_network.h"
+#include "protocol/shard_messages.h"
 #include "runtime/event_loop_thread.h"
 
 namespace evac {
@@ -17,9 +18,14 @@ struct ConnectionThreadOptions {
 /// constructing thread, which must run an EventLoop. See journal/map-service-scale.md.
 class ConnectionThreads {
  public:
-  /// `server` handles the passed requests, and must outlive this object, whose destruction cancels
-  /// them and closes all connections.
-  ConnectionThreads(RpcServer& server, const ConnectionThreadOptions& options);
+  /// Authorizes and answers a heartbeat, which its connection's thread decodes and encodes.
+  using HeartbeatHandler = std::function<Task<Result<HeartbeatRequest::Response>>(
+      const HeartbeatRequest&, const RpcServer::Peer&)>;
+
+  /// `server` handles the passed requests except heartbeats, and must outlive this object, whose
+  /// destruction cancels them and closes all connections.
+  ConnectionThreads(RpcServer& server, HeartbeatHandler heartbeat_handler,
+                    const ConnectionThreadOptions& options);
   ConnectionThreads(const ConnectionThreads&) = delete;
   ~ConnectionThreads();
 
@@ -33,6 +39,7 @@ class ConnectionThreads {
   Task<void> distribute_connections(std::unique_ptr<Listener> listener);
 
   Admission admission_;
+  HeartbeatHandler heartbeat_handler_;
   /// Runs the passed requests. Workers refer to it weakly, because requests can be in transit when
   /// it is destroyed.
   std::shared_ptr<TaskScope> requests_ = std::make_shared<TaskScope>();

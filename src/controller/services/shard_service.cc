@@ -8,6 +8,11 @@ constexpr size_t kLargeSnapshotExtents = 2048;
 /// Long enough for a shard to learn a later revision from another controller.
 constexpr Duration kSnapshotAvoidanceTime = 2 * kHeartbeatInterval;
 constexpr size_t kAddressesPerHeartbeat = 32;
+/// From this backlog of pushes on, which 200 waiting shards cause, each gets them from one
+/// controller.
+constexpr Duration kSingleSourceBacklog = kHeartbeatInterval / 2;
+/// A shard whose view is older gets the updates from every controller.
+constexpr Duration kMaximumViewAge = 3 * kHeartbeatInterval;
 
 size_t count_extents(const MapState& state, const HeartbeatRequest& request) {
   size_t extent_count = 0;
@@ -47,6 +52,13 @@ ShardService::ShardService(ControllerState& controller, RpcServer& server,
                            size_t snapshot_page_size)
     : controller_(controller), snapshot_page_size_(snapshot_page_size) {
   server.add_method(*this, &ShardService::answer_heartbeat);
+  controller.cache.add_listener([this](const MapState::Changes& /*changes*/) {
+    recent_revisions_.emplace_back(get_now(), controller_.get_map().get_revision());
+    while (recent_revisions_.size() > 1 &&
+           recent_revisions_[1].first + kMaximumViewAge <= get_now()) {
+      recent_revisions_.pop_front();
+    }
+  });
 }
 
 Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
@@ -77,10 +89,21 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
     const Semaphore::Permit permit = EVAC_CO_TRY(co_await snapshots_.admit_request());
     co_return make_update(request);
   }
+  if (can_omit_update(request)) {
+    co_await sleep_until(deadline);
+    co_return HeartbeatRequest::Response{};
+  }
   if (!request.needs_snapshot && !co_await wait_for_update(request, *session, deadline)) {
     co_return make_error(ErrorCode::retry, "the heartbeat was superseded");
   }
   co_return make_update(request);
+}
+
+bool ShardService::can_omit_update(const HeartbeatRequest& request) const {
+  return request.has_other_source && !request.needs_snapshot &&
+         request.awaited_revision <= request.revision &&
+         controller_.replicas.get_map_push_backlog() >= kSingleSourceBacklog &&
+         request.revision >= recent_revisions_.front().second;
 }
 
 Task<bool> ShardService::wait_for_update(const HeartbeatRequest& request, ShardSession& session,
@@ -115,6 +138,7 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
   HeartbeatRequest::Response update{.revision = state.get_revision(),
                                     .settings = state.get_settings()};
   update.cluster = state.get_cluster();
+  update.is_busy = controller_.replicas.is_busy_with_moves();
   if (request.address_cursor) update.addresses = list_addresses(state, *request.address_cursor);
   ExtentSet extents;
   size_t page_extent_count = 0;

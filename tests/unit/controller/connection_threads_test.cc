@@ -65,6 +65,15 @@ class ConnectionThreadsTest : public testing::Test {
     open_result = co_await client.call(OpenVolumeRequest{std::move(name)});
   }
 
+  Task<Result<HeartbeatRequest::Response>> answer_heartbeat(const HeartbeatRequest& request,
+                                                            const RpcServer::Peer& peer) {
+    EXPECT_EQ(&Runtime::get_current(), &loop);
+    last_peer = peer;
+    if (request.needs_snapshot) co_await sleep_for(1h);
+    co_return HeartbeatRequest::Response{.revision = request.revision,
+                                         .disks = {{request.disks.at(0).disk}}};
+  }
+
   EventLoop loop;
   TcpNetwork tcp;
   std::string address = find_free_address();
@@ -77,8 +86,9 @@ class ConnectionThreadsTest : public testing::Test {
   RpcServer server_;
 
  protected:
-  std::optional<ConnectionThreads> threads{std::in_place, server_,
-                                           ConnectionThreadOptions{.thread_count = kThreadCount}};
+  std::optional<ConnectionThreads> threads{
+      std::in_place, server_, std::bind_front(&ConnectionThreadsTest::answer_heartbeat, this),
+      ConnectionThreadOptions{.thread_count = kThreadCount}};
 };
 
 TEST_F(ConnectionThreadsTest, EveryThreadAnswersWithThePublishedEntries) {
@@ -137,6 +147,32 @@ TEST_F(ConnectionThreadsTest, DestructionFailsRequestsInProgressAndFreesTheAddre
   loop.run(tasks.join());
   EXPECT_EQ(open_result.value().error().code, ErrorCode::unavailable);
   EXPECT_TRUE(tcp.listen(address));
+}
+
+TEST_F(ConnectionThreadsTest, AnswersConcurrentHeartbeatsOnTheMainThreadUntilItsDestruction) {
+  std::deque<RpcClient> clients;
+  while (clients.size() < kThreadCount) clients.emplace_back(tcp, address);
+  std::vector<Task<Result<HeartbeatRequest::Response>>> calls;
+  const auto send_heartbeat = [&](uint32_t number,
+                                  bool is_blocked) -> Task<Result<HeartbeatRequest::Response>> {
+    co_return co_await clients[number % kThreadCount].call(HeartbeatRequest{
+        .revision = Revision{number}, .needs_snapshot = is_blocked, .disks = {{DiskId{number}}}});
+  };
+  while (calls.size() < 300) calls.push_back(send_heartbeat(calls.size(), false));
+  for (uint32_t number = 0; const auto& response : loop.run(wait_for_all(std::move(calls)))) {
+    EXPECT_EQ(response.value().revision, Revision{number});
+    EXPECT_EQ(response.value().disks.at(0).disk, DiskId{number++});
+  }
+
+  last_peer = nullptr;
+  const auto expect_failure = [&]() -> Task<void> {
+    EXPECT_EQ((co_await send_heartbeat(0, true)).error().code, ErrorCode::unavailable);
+  };
+  TaskScope tasks;
+  tasks.spawn(expect_failure());
+  ASSERT_TRUE(run_until(loop, [&] { return last_peer != nullptr; }));
+  threads.reset();
+  loop.run(tasks.join());
 }
 
 TEST_F(ConnectionThreadsTest, ThreadedShardCallerMatchesResponsesAndSurvivesCancellation) {
