@@ -37,7 +37,7 @@ def summarize_recordings(recordings: list[JsonObject]) -> JsonObject:
     limits = sorted(counts)
     ranks = list(itertools.accumulate(counts[limit] for limit in limits))
     summary: JsonObject = {"count": ranks[-1]}
-    for name, quantile in (("p50_ms", 0.5), ("p99_ms", 0.99), ("max_ms", 1)):
+    for name, quantile in (("p50_ms", 0.5), ("p90_ms", 0.9), ("p99_ms", 0.99), ("max_ms", 1)):
         limit = next(limit for limit, rank in zip(limits, ranks) if rank >= quantile * ranks[-1])
         summary[name] = round(limit, 2)
     if error_count := sum(recording["error_count"] for recording in recordings):
@@ -220,7 +220,7 @@ def measure_detachment(service: MapService) -> JsonObject:
 
 
 def measure_server_start(service: MapService) -> JsonObject:
-    return {"start_seconds": service.start_servers(service.options.cutover_limit / 60)}
+    return service.start_servers(service.options.cutover_limit / 60)
 
 
 def measure_recovery(service: MapService) -> JsonObject:

@@ -118,8 +118,9 @@ class MapService:
     def get_shard_counter(self, name: str) -> int:
         return sum(line[name] for line in self.read_last_lines("servers"))
 
-    def start_servers(self, copy_rate: float) -> float:
-        """Starts or restarts all servers at once. Returns the seconds until all have the map."""
+    def start_servers(self, copy_rate: float) -> JsonObject:
+        """Starts or restarts all servers at once. Returns the seconds until half, 90% and all of
+        their shards have the map."""
         self.kill_processes("servers")
         server_count = self.options.server_count // SERVER_PROCESS_COUNT
         for index in range(SERVER_PROCESS_COUNT):
@@ -134,7 +135,13 @@ class MapService:
                 keeps_records="recovery" in self.options.phases,
             )
         shard_count = SERVER_PROCESS_COUNT * server_count * self.options.shards_per_server
-        return measure_wait(lambda: self.get_shard_counter("started_count") == shard_count, 900)
+        start_time = time.monotonic()
+        result: JsonObject = {}
+        for name, share in (("p50_seconds", 0.5), ("p90_seconds", 0.9), ("start_seconds", 1)):
+            count = share * shard_count
+            measure_wait(lambda: self.get_shard_counter("started_count") >= count, 900)
+            result[name] = round(time.monotonic() - start_time, 2)
+        return result
 
     def run_json(self, *arguments: object, controller_index: int = 3) -> Any:
         """Runs a command against one controller, or by default all. Returns None on failure."""
