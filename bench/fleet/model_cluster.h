@@ -39,6 +39,9 @@ class ModelCluster {
   /// Changes the map without the controller.
   Result<Revision> commit_transaction(Transaction transaction);
 
+  void set_map_conditions(const simulation::MapConditions& conditions) {
+    database_.set_conditions(conditions);
+  }
   void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
   /// The committed map, independent of the controller's cache.
   const MapState& get_map() const { return map_; }

@@ -37,10 +37,8 @@ SessionHeader ExclusiveSession::make_header(Uuid activation_id) const {
 
 Task<Result<void>> ExclusiveSession::open_session(Duration timeout) {
   if (state_.get_state() != State::opening) co_return {};
-  co_return co_await run_with_timeout(timeout, run_open(get_now() + timeout));
-}
-
-Task<Result<void>> ExclusiveSession::run_open(TimePoint deadline) {
+  // Only the requests enforce the deadline, because an overloaded controller extends it.
+  const TimePoint deadline = get_now() + timeout;
   const Semaphore::Permit lock = co_await request_lock_.acquire();
   // The responses name this host at each controller. A controller also ends a writer of this
   // process once a report lacks its connections.

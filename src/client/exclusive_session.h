@@ -51,7 +51,6 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   Task<Result<void>> end_generation(Generation generation) override;
 
   // These hold `request_lock_`.
-  Task<Result<void>> run_open(TimePoint deadline);
   Task<Result<void>> run_claim(TimePoint deadline);
   Task<Result<void>> run_barrier(Generation generation, TimePoint deadline);
   /// Returns the controller's refusal of a session that has never written. Its request displaces

@@ -2,6 +2,7 @@
 
 #include "fleet/model_cluster.h"
 #include "net/rpc/rpc_server.h"
+#include "protocol/shard_messages.h"
 #include "simulation/scripted_cluster.h"
 
 namespace evac::simulation::request_burst_test {
@@ -36,6 +37,117 @@ TEST_F(HedgingTest, AsksAnotherControllerOnlyAfterALastingOverload) {
     overload_end = TimePoint::max();
     EVAC_CO_TRY(co_await controllers.call(ProbeShardRequest{}, 10s, 0));
     EXPECT_EQ(duplicate_count, 1);
+    co_return {};
+  });
+}
+
+TEST_F(HedgingTest, WaitsForAnOverloadedControllerUpToTwelveTimeouts) {
+  script_timeout = 10min;
+  run_script([](Network& network) -> Task<Result<void>> {
+    ErrorCode code = ErrorCode::overloaded;
+    TimePoint overload_end = get_now() + 100s;
+    RpcServer server;
+    server.add_handler<ProbeShardRequest>(
+        [&](const ProbeShardRequest& /*request*/) -> Task<Result<EmptyResponse>> {
+          if (get_now() < overload_end) co_return make_error(code, "refused");
+          co_return EmptyResponse{};
+        });
+    server.start(EVAC_CO_TRY(network.listen("client:1")));
+    RpcClientPool connections(network);
+    ControllerClient controllers(connections, {"client:1"});
+    EXPECT_TRUE(co_await controllers.call(ProbeShardRequest{}, 10s));
+
+    overload_end = TimePoint::max();
+    TimePoint start_time = get_now();
+    EXPECT_FALSE(co_await controllers.call(ProbeShardRequest{}, 10s));
+    EXPECT_EQ(get_now() - start_time, 120s);
+
+    code = ErrorCode::retry;
+    start_time = get_now();
+    EXPECT_FALSE(co_await controllers.call(ProbeShardRequest{}, 10s));
+    EXPECT_EQ(get_now() - start_time, 10s);
+    co_return {};
+  });
+}
+
+using OverloadedControllerTest = ScriptedClusterTest;
+
+TEST_F(OverloadedControllerTest, DelaysAWritableOpenBeyondItsTimeout) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(client, "volume"));
+    RpcClient& controller =
+        client.get_connections().get_client(cluster.get_controller_addresses()[0]);
+    const TimePoint overload_end = get_now() + 45s;
+    RpcServer proxy;
+    proxy.set_default_handler([&](Frame& frame, const RpcServer::Peer&) -> Task<Result<Encoder>> {
+      if (Method{frame.method} == Method::activate_session && get_now() < overload_end) {
+        co_return make_error(ErrorCode::overloaded, "overloaded");
+      }
+      const Frame response =
+          EVAC_CO_TRY(co_await controller.exchange_frames(frame.method, {.body = frame.body}));
+      co_return Encoder{.body = response.body};
+    });
+    proxy.start(EVAC_CO_TRY(client_network->listen("client:1")));
+    VolumeClient delayed_client(*client_network, {.controllers = {"client:1"}});
+    const auto volume = EVAC_CO_TRY(co_await delayed_client.open_volume("volume"));
+    EXPECT_GE(get_now(), overload_end);
+    co_return co_await volume->write(0, make_block(1));
+  });
+}
+
+TEST_F(OverloadedControllerTest, OmitsOnlyTheUpdatesOfRecentViewsWithAnotherSource) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const Revision old_revision = database.get_revision();
+    const VolumeId id = EVAC_CO_TRY(co_await create_volume(client, "volume")).id;
+    const DiskId disk = map.find_entry({id, 0})->current[0];
+    co_await sleep_for(2s);
+    RpcClient& controller =
+        client.get_connections().get_client(cluster.get_controller_addresses()[0]);
+    /// Returns true if the response has an update.
+    const auto send_heartbeat = [&](Revision revision, bool has_other_source) -> Task<bool> {
+      const auto response =
+          co_await controller.call(HeartbeatRequest{.cluster_id = map.get_cluster()->id,
+                                                    .shard_instance = get_random().draw_uuid(),
+                                                    .revision = revision,
+                                                    .disks = {{disk}},
+                                                    .has_other_source = has_other_source});
+      co_return response.value().revision >= revision;
+    };
+    const auto probe_controller = [&](size_t waiting_count, bool is_recent,
+                                      bool has_other_source) -> Task<bool> {
+      std::vector<Task<bool>> heartbeats;
+      while (heartbeats.size() < waiting_count) {
+        heartbeats.push_back(send_heartbeat(old_revision, false));
+      }
+      heartbeats.push_back(
+          send_heartbeat(is_recent ? database.get_revision() : old_revision, has_other_source));
+      co_return (co_await wait_for_all(std::move(heartbeats))).back();
+    };
+    EXPECT_TRUE(co_await probe_controller(0, true, true));
+    EXPECT_FALSE(co_await probe_controller(800, true, true));
+    EXPECT_TRUE(co_await probe_controller(800, false, true));
+    EXPECT_TRUE(co_await probe_controller(800, true, false));
+    co_return {};
+  });
+}
+
+TEST_F(HedgingTest, ShardsLeaveAnUpdateSourceForEveryOtherController) {
+  run_script([](Network& network) -> Task<Result<void>> {
+    RpcClientPool connections(network);
+    const std::vector<std::string> addresses{"client:1", "client:2", "client:3"};
+    std::set<std::string> sources;
+    for (uint64_t hash = 0; hash < 100; ++hash) {
+      ControllerClient controllers(connections, addresses);
+      const std::string former_source = controllers.get_update_source().get_address();
+      controllers.avoid_update_source(connections.get_client(addresses[0]), hash);
+      const std::string& source = controllers.get_update_source().get_address();
+      if (former_source == addresses[0]) {
+        sources.insert(source);
+      } else {
+        EXPECT_EQ(source, former_source);
+      }
+    }
+    EXPECT_EQ(sources, (std::set{addresses[1], addresses[2]}));
     co_return {};
   });
 }
@@ -92,6 +204,30 @@ TEST(RestartBurstTest, RegistersKnownDisksInSharedCommits) {
     revisions.insert(map.make_condition(make_disk_key(id)).revision);
   }
   EXPECT_LE(revisions.size(), kServerCount / 2);
+}
+
+TEST(RestartBurstTest, MarksOnlyTheAbsentServerOfflineWhileRegistrationsWait) {
+  constexpr size_t kServerCount = 600;
+  fleet::ModelCluster cluster(1);
+  for (size_t index = 0; index < kServerCount; ++index) {
+    cluster.add_shard({.server = fmt::format("server-{}", index),
+                       .rack = "rack",
+                       .firmwares = {"FW"},
+                       .capacity_bytes = 100 * kGiB});
+  }
+  cluster.wait_for_shards();
+  const MapState& map = cluster.get_map();
+  cluster.set_map_conditions({.watch_lag_probability = 1, .maximum_watch_lag = 200ms});
+  for (const auto& [id, record] : map.get_disks()) {
+    cluster.restart_server(record.server, id == DiskId{1} ? Duration(1h) : 10ms);
+  }
+  cluster.restart_controller();
+  cluster.run_for(30s);
+  std::vector<DiskId> offline_disks;
+  for (const auto& [key, event] : map.get_events()) {
+    if (event.kind == "offline") offline_disks.push_back(event.disk);
+  }
+  EXPECT_EQ(offline_disks, std::vector{DiskId{1}});
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ constexpr uint64_t kMapSilenceTicks = 10;
 constexpr Duration kPauseThreshold = kResponsiveTimeout;
 constexpr Duration kAssessmentInterval = 1s;
 constexpr size_t kDisksPerRound = 512;
+/// The longest delay of a ControllerClient after an overload.
+constexpr Duration kRegistrationRetryDelay = 3s;
 
 bool is_absent(const DiskRecord& record) { return !record.is_online() || record.is_slow; }
 
@@ -108,7 +110,7 @@ Task<void> Fleet::assess_disks() {
       disk.risk = assess_disk(disk.record, get_risk_context(disk));
       if (slicer.add_steps(1)) co_await yield_round();
     }
-    std::erase_if(sessions_, [](const auto& element) { return element.second.expired(); });
+    erase_if(sessions_, [](const auto& element) { return element.second.expired(); });
   }
 }
 
@@ -166,6 +168,10 @@ Task<void> Fleet::extend_heartbeat(std::shared_ptr<ShardSession> session) const 
   }
 }
 
+void Fleet::record_refused_registration() {
+  registration_retry_tick_ = tick_ + kRegistrationRetryDelay / kTickInterval;
+}
+
 Task<void> Fleet::refresh_report(DiskId id) {
   const std::shared_ptr<ShardSession> session = get_disk(id).session;
   session->map_changed.notify_all();
@@ -173,7 +179,9 @@ Task<void> Fleet::refresh_report(DiskId id) {
 }
 
 Duration Fleet::get_silence(const FleetDisk& disk) const {
-  return (tick_ - std::max(disk.session->heartbeat_tick, warm_up_start_tick_)) * kTickInterval;
+  const uint64_t retry_tick = disk.session->peer ? 0 : std::min(registration_retry_tick_, tick_);
+  return (tick_ - std::max({disk.session->heartbeat_tick, warm_up_start_tick_, retry_tick})) *
+         kTickInterval;
 }
 
 bool Fleet::is_responsive(const FleetDisk& disk) const {

@@ -69,6 +69,10 @@ class Fleet {
   /// Until it is cancelled, counts the shard as heard. For a heartbeat that this controller delays.
   Task<void> extend_heartbeat(std::shared_ptr<ShardSession> session) const;
 
+  /// Call it when a registration is refused for overload. Until its shard has tried again, the
+  /// silence of a disk whose process this controller has never heard does not count.
+  void record_refused_registration();
+
   /// Ends the open heartbeat of the disk's shard, and waits briefly for the next one.
   Task<void> refresh_report(DiskId id);
 
@@ -130,6 +134,10 @@ class Fleet {
   uint64_t get_condition_changes() const { return condition_changes_; }
 
  private:
+  struct InstanceHash {
+    size_t operator()(Uuid instance) const { return instance.high ^ instance.low; }
+  };
+
   void apply_changes(const MapState::Changes& changes);
   void update_record(const DiskRecord& record);
   void record_condition_change(FleetDisk& disk);
@@ -138,12 +146,14 @@ class Fleet {
   MapCache& cache_;
   FailureDetector detector_;
   std::deque<FleetDisk> disks_;
-  std::map<Uuid, std::weak_ptr<ShardSession>> sessions_;
+  boost::unordered_flat_map<Uuid, std::weak_ptr<ShardSession>, InstanceHash> sessions_;
   FailureDomains domains_;
   ExtentCensus census_;
   MoveLedger ledger_;
   uint64_t tick_ = 0;
   uint64_t warm_up_start_tick_ = 0;
+  /// Every refused registration has been repeated by then.
+  uint64_t registration_retry_tick_ = 0;
   uint64_t change_tick_ = 0;
   uint64_t condition_changes_ = 0;
 };

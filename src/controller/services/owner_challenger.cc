@@ -6,6 +6,8 @@ namespace evac {
 namespace {
 
 constexpr Duration kChallengePollInterval = 20ms;
+/// Bounds the polls of many concurrent challenges, as after a restart of all clients.
+constexpr Duration kPollIntervalPerChallenge = 100us;
 
 }  // namespace
 
@@ -20,6 +22,8 @@ Task<Result<Revision>> OwnerChallenger::run_challenge(VolumeId id) {
         return {};
       }));
   const TimePoint start_time = get_now();
+  ++running_count_;
+  const ScopeExit end_challenge([&] { --running_count_; });
   while (challenge != Revision::none) {
     const VolumeRecord* volume = controller_.get_map().find_volume(id);
     if (volume == nullptr || volume->sessions.challenge != challenge ||
@@ -30,7 +34,10 @@ Task<Result<Revision>> OwnerChallenger::run_challenge(VolumeId id) {
         volume->sessions.writer &&
         sessions_.get_writer_presence(*volume) == WriterPresence::disconnected;
     if (is_disconnected || get_now() >= start_time + timeout_) co_return challenge;
-    co_await sleep_for(kChallengePollInterval);
+    const Duration interval =
+        std::max(kChallengePollInterval, kPollIntervalPerChallenge * running_count_);
+    co_await sleep_until(
+        std::min(get_now() + interval, start_time + timeout_ + kChallengePollInterval));
   }
   co_return Revision::none;
 }

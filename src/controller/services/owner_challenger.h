@@ -27,6 +27,7 @@ class OwnerChallenger {
   ControllerState& controller_;
   const SessionTable& sessions_;
   Duration timeout_;
+  int running_count_ = 0;
   std::set<VolumeId> withdrawing_volumes_;
   TaskScope withdrawals_;
 };

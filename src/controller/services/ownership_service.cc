@@ -86,10 +86,16 @@ Task<void> OwnershipService::count_serving_time() {
   }
 }
 
+Task<Result<Semaphore::Permit>> OwnershipService::admit_request() {
+  Result<Semaphore::Permit> permit = co_await volume_requests_.admit_request();
+  if (permit || controller_.cache.is_fresh()) co_return permit;
+  co_return make_error(ErrorCode::retry, "the controller's requests wait for etcd; is it up?");
+}
+
 Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
     const OpenVolumeRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(check_volume_access(peer->identity, request.name));
-  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await admit_request());
   EVAC_CO_TRY(co_await controller_.volume_committer.catch_up());
   EVAC_CO_TRY(controller_.check_reconciled());
   EVAC_CO_TRY(controller_.recovery.check_confirmed());
@@ -113,7 +119,13 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
 Task<Result<SessionResponse>> OwnershipService::commit_event(const SessionHeader& header,
                                                              const RpcPeer& peer,
                                                              EventBuilder make_event) {
-  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await admit_request());
+  co_return co_await commit_admitted_event(header, peer, std::move(make_event));
+}
+
+Task<Result<SessionResponse>> OwnershipService::commit_admitted_event(const SessionHeader& header,
+                                                                      const RpcPeer& peer,
+                                                                      EventBuilder make_event) {
   SessionResponse response;
   const auto apply_event = [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
     EVAC_TRY(controller_.recovery.check_confirmed());
@@ -143,10 +155,13 @@ Task<Result<SessionResponse>> OwnershipService::commit_event(const SessionHeader
 Task<Result<SessionResponse>> OwnershipService::activate_session(
     const ActivateSessionRequest& request, const RpcServer::Peer& peer) {
   Revision expired_challenge = Revision::none;
+  Semaphore::Permit permit = EVAC_CO_TRY(co_await admit_request());
   if (EVAC_CO_TRY(co_await needs_challenge(request, *peer))) {
+    permit.reset();
     expired_challenge = EVAC_CO_TRY(co_await challenger_.run_challenge(request.header.volume));
   }
-  co_return co_await commit_event(
+  // A refusal now would make the client repeat the challenge.
+  co_return co_await commit_admitted_event(
       request.header, *peer,
       [&](const VolumeRecord& volume, SessionIdentity session) -> OwnershipEvent {
         const bool has_expired =
@@ -162,7 +177,6 @@ Task<Result<SessionResponse>> OwnershipService::activate_session(
 Task<Result<bool>> OwnershipService::needs_challenge(const ActivateSessionRequest& request,
                                                      const RpcPeer& peer) {
   const SessionHeader& header = request.header;
-  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
   EVAC_CO_TRY(co_await controller_.volume_committer.catch_up());
   const VolumeRecord volume = EVAC_CO_TRY(find_ready_volume(controller_.get_map(), header.volume));
   EVAC_CO_TRY(check_volume_access(peer.identity, volume.name));

@@ -32,9 +32,14 @@ class OwnershipService {
   Task<Result<ReportSessionsRequest::Response>> report_sessions(
       const ReportSessionsRequest& request, const RpcServer::Peer& peer);
 
+  /// Reports an overload, for which clients extend their timeouts, only while etcd commits.
+  Task<Result<Semaphore::Permit>> admit_request();
   /// Applies the event that `make_event` returns for the current record, and commits the result.
   Task<Result<SessionResponse>> commit_event(const SessionHeader& header, const RpcPeer& peer,
                                              EventBuilder make_event);
+  /// Like `commit_event`, without waiting for admission.
+  Task<Result<SessionResponse>> commit_admitted_event(const SessionHeader& header,
+                                                      const RpcPeer& peer, EventBuilder make_event);
   /// True if the result of `request` depends on whether the volume's writer is reachable.
   Task<Result<bool>> needs_challenge(const ActivateSessionRequest& request, const RpcPeer& peer);
   /// Waits until the replicas accept the writes of the claim at `revision`, and those of no former

@@ -185,7 +185,11 @@ Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks
     const Semaphore::Permit permit = co_await id_allocation_.acquire();
     response.start_revision = EVAC_CO_TRY(co_await controller_.update_map(peer, add_request));
   } else {
-    const Semaphore::Permit admission = EVAC_CO_TRY(co_await restarts_.admit_request());
+    const Result<Semaphore::Permit> admission = co_await restarts_.admit_request();
+    if (!admission) {
+      controller_.fleet.record_refused_registration();
+      co_return std::unexpected(admission.error());
+    }
     response.start_revision =
         EVAC_CO_TRY(co_await restart_committer_.update(bind_to_peer(peer, add_request)));
   }

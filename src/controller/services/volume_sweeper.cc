@@ -22,7 +22,7 @@ class VolumeSweeper {
     while (true) {
       co_await sleep_for(kSweepInterval);
       for (const auto& [id, volume] : controller_.get_map().get_volumes()) {
-        if (needs_sweep(id, volume.generation) && swept_volumes_.insert(id).second) {
+        if (needs_sweep(&volume, volume.generation) && swept_volumes_.insert(id).second) {
           sweeps_.spawn(sweep_volume(volume));
         }
       }
@@ -30,8 +30,7 @@ class VolumeSweeper {
   }
 
  private:
-  bool needs_sweep(VolumeId id, Generation generation) const {
-    const VolumeRecord* volume = controller_.get_map().find_volume(id);
+  bool needs_sweep(const VolumeRecord* volume, Generation generation) const {
     return volume != nullptr && volume->settled_generation < generation && !volume->is_shared &&
            volume->state == VolumeState::ready && controller_.check_reconciled() &&
            controller_.cache.is_confirmed();
@@ -44,7 +43,8 @@ class VolumeSweeper {
     const Revision revision_base = get_revision_base();
     std::vector<bool> is_extent_settled;
     for (Duration delay = kSweepInterval;
-         needs_sweep(id, generation) && get_revision_base() == revision_base;
+         needs_sweep(controller_.get_map().find_volume(id), generation) &&
+         get_revision_base() == revision_base;
          delay = std::min(2 * delay, kMaximumSweepRetryDelay)) {
       is_extent_settled.resize(controller_.get_map().get_extent_count(id));
       std::ignore = co_await run_concurrently(
