@@ -117,8 +117,8 @@ class Controller {
     return rate_limiter_.admit_request(peer, method);
   }
 
-  Task<Result<HeartbeatRequest::Response>> answer_heartbeat(const HeartbeatRequest& request,
-                                                            const RpcServer::Peer& peer) {
+  Task<Result<HeartbeatAnswer>> answer_heartbeat(const HeartbeatRequest& request,
+                                                 const RpcServer::Peer& peer) {
     EVAC_CO_TRY(authorize_request(*peer, std::to_underlying(Method::heartbeat)));
     co_return co_await shard_service_.answer_heartbeat(request, peer);
   }

@@ -70,8 +70,9 @@ void RecordFeed::update_volume(VolumeId id) {
     return;
   }
   const KeyValue record = encode_record(make_volume_key(id), *volume);
-  if (RecordCopy& stored = volumes_[id]; stored.value != *record.value) {
-    stored = {record.key, *record.value, state.make_condition(record.key).revision};
+  if (auto& stored = volumes_[id]; !stored || stored->value != *record.value) {
+    stored = std::make_shared<const RecordCopy>(record.key, *record.value,
+                                                state.make_condition(record.key).revision);
   }
 }
 
@@ -100,10 +101,20 @@ void RecordFeed::add_group_records(const std::set<uint32_t>& groups, RecordUpdat
   }
 }
 
+std::vector<std::shared_ptr<const RecordCopy>> RecordFeed::share_volume_records(
+    const VolumeSet& volumes) const {
+  std::vector<std::shared_ptr<const RecordCopy>> records;
+  records.reserve(volumes.size());
+  for (const VolumeId id : volumes) {
+    const auto found = volumes_.find(id);
+    if (found != volumes_.end()) records.push_back(found->second);
+  }
+  return records;
+}
+
 std::optional<RecordUpdate> RecordFeed::make_update(const HeartbeatRequest& request,
                                                     bool is_snapshot,
-                                                    std::optional<Revision> base_revision,
-                                                    const VolumeSet& volumes) const {
+                                                    std::optional<Revision> base_revision) const {
   const MapState& state = cache_.get_state();
   RecordUpdate update{.timeline = state.find_timeline(state.get_revision()),
                       .disk_group_count = grouping_.group_count,
@@ -112,11 +123,6 @@ std::optional<RecordUpdate> RecordFeed::make_update(const HeartbeatRequest& requ
   std::set<uint32_t> groups;
   for (const DiskReport& report : request.disks) {
     groups.insert(grouping_.get_group(report.disk));
-  }
-  update.records.reserve(volumes.size());
-  for (const VolumeId id : volumes) {
-    const auto found = volumes_.find(id);
-    if (found != volumes_.end()) update.records.push_back(found->second);
   }
   const bool has_whole_groups = is_snapshot || base_revision < regrouping_revision_;
   if (has_whole_groups) add_group_records(groups, update);

@@ -14,11 +14,12 @@ class RecordFeed {
  public:
   explicit RecordFeed(MapCache& cache);
 
-  /// Returns the records of `volumes`, and the other records that the shard lacks.
+  /// Returns the records that the shard lacks, except those of volumes.
   /// `base_revision` is absent if no disk of the shard continues from an earlier update.
   std::optional<RecordUpdate> make_update(const HeartbeatRequest& request, bool is_snapshot,
-                                          std::optional<Revision> base_revision,
-                                          const VolumeSet& volumes) const;
+                                          std::optional<Revision> base_revision) const;
+  std::vector<std::shared_ptr<const RecordCopy>> share_volume_records(
+      const VolumeSet& volumes) const;
 
  private:
   void apply_changes(const MapState::Changes& changes);
@@ -29,7 +30,7 @@ class RecordFeed {
 
   const MapCache& cache_;
   std::map<std::string, RecordCopy> common_records_;
-  boost::unordered_flat_map<VolumeId, RecordCopy> volumes_;
+  boost::unordered_flat_map<VolumeId, std::shared_ptr<const RecordCopy>> volumes_;
   /// Element i has id i + 1.
   std::deque<RecordCopy> disks_;
   /// The elements of `common_records_` and `disks_`, by revision and key.

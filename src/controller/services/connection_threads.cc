@@ -39,7 +39,7 @@ Task<Result<Encoder>> dispatch_owned_request(RpcServer& server, Frame frame, Rpc
   co_return co_await server.dispatch_request(frame, peer);
 }
 
-Task<Result<HeartbeatRequest::Response>> answer_owned_heartbeat(
+Task<Result<HeartbeatAnswer>> answer_owned_heartbeat(
     const ConnectionThreads::HeartbeatHandler& handler,
     std::shared_ptr<const HeartbeatRequest> request, RpcServer::Peer peer) {
   co_return co_await handler(*request, peer);
@@ -92,8 +92,9 @@ class ConnectionThreads::Worker {
                                                           const RpcServer::Peer& peer) {
     // This reference makes the thread that has allocated the copy free it.
     const auto copy = std::make_shared<const HeartbeatRequest>(request);
-    co_return co_await main_thread_.run_task(
-        answer_owned_heartbeat(heartbeat_handler_, copy, peer));
+    co_return EVAC_CO_TRY(
+        co_await main_thread_.run_task(answer_owned_heartbeat(heartbeat_handler_, copy, peer)))
+        .complete_response();
   }
 
   RpcServer& main_server_;

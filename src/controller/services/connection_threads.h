@@ -1,9 +1,9 @@
 #pragma once
 
 #include "controller/map/map_view.h"
+#include "controller/services/heartbeat_answer.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/cluster_network.h"
-#include "protocol/shard_messages.h"
 #include "runtime/event_loop_thread.h"
 
 namespace evac {
@@ -19,8 +19,8 @@ struct ConnectionThreadOptions {
 class ConnectionThreads {
  public:
   /// Authorizes and answers a heartbeat, which its connection's thread decodes and encodes.
-  using HeartbeatHandler = std::function<Task<Result<HeartbeatRequest::Response>>(
-      const HeartbeatRequest&, const RpcServer::Peer&)>;
+  using HeartbeatHandler =
+      std::function<Task<Result<HeartbeatAnswer>>(const HeartbeatRequest&, const RpcServer::Peer&)>;
 
   /// `server` handles the passed requests except heartbeats, and must outlive this object, whose
   /// destruction cancels them and closes all connections.

@@ -51,7 +51,11 @@ std::vector<HeartbeatRequest::DiskAddress> list_addresses(const MapState& state,
 ShardService::ShardService(ControllerState& controller, RpcServer& server,
                            size_t snapshot_page_size)
     : controller_(controller), snapshot_page_size_(snapshot_page_size) {
-  server.add_method(*this, &ShardService::answer_heartbeat);
+  server.add_handler<HeartbeatRequest>(
+      [this](const HeartbeatRequest& request,
+             const RpcServer::Peer& peer) -> Task<Result<HeartbeatRequest::Response>> {
+        co_return EVAC_CO_TRY(co_await answer_heartbeat(request, peer)).complete_response();
+      });
   controller.cache.add_listener([this](const MapState::Changes& /*changes*/) {
     recent_revisions_.emplace_back(get_now(), controller_.get_map().get_revision());
     while (recent_revisions_.size() > 1 &&
@@ -61,8 +65,8 @@ ShardService::ShardService(ControllerState& controller, RpcServer& server,
   });
 }
 
-Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
-    const HeartbeatRequest& request, const RpcServer::Peer& peer) {
+Task<Result<HeartbeatAnswer>> ShardService::answer_heartbeat(const HeartbeatRequest& request,
+                                                             const RpcServer::Peer& peer) {
   MapCache& cache = controller_.cache;
   const TimePoint deadline = get_now() + kHeartbeatInterval;
   const std::shared_ptr<ShardSession> session = controller_.fleet.record_heartbeat(request, peer);
@@ -91,7 +95,7 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
   }
   if (can_omit_update(request)) {
     co_await sleep_until(deadline);
-    co_return HeartbeatRequest::Response{};
+    co_return HeartbeatAnswer{};
   }
   if (!request.needs_snapshot && !co_await wait_for_update(request, *session, deadline)) {
     co_return make_error(ErrorCode::retry, "the heartbeat was superseded");
@@ -128,8 +132,7 @@ Task<bool> ShardService::wait_for_update(const HeartbeatRequest& request, ShardS
   co_return session.heartbeat_count == heartbeat_count;
 }
 
-Result<HeartbeatRequest::Response> ShardService::make_update(
-    const HeartbeatRequest& request) const {
+Result<HeartbeatAnswer> ShardService::make_update(const HeartbeatRequest& request) const {
   // A recovery can have started during the long poll, and its deletions must reach no shard.
   if (!controller_.recovery.includes_view(request)) {
     return make_error(ErrorCode::retry, "the map was lost or rolled back");
@@ -183,14 +186,15 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
     update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
   });
   if (base_revision) state.collect_changed_volumes(list_disks(request), *base_revision, volumes);
-  update.copies = records_.make_update(request, is_snapshot, base_revision, volumes);
+  update.copies = records_.make_update(request, is_snapshot, base_revision);
   const auto add_name = [&](const VolumeRecord& volume) {
     update.volume_names.push_back({volume.id, volume.get_served_name()});
   };
   for (const VolumeId id : state.list_renamed_volumes(get_view_revision(request))) {
     add_name(*state.find_volume(id));
   }
-  if (update.copies) return update;
+  if (update.copies)
+    return HeartbeatAnswer{std::move(update), records_.share_volume_records(volumes)};
   update.timeline = state.find_timeline(update.revision);
   for (const VolumeId id : volumes) {
     if (const VolumeRecord* volume = state.find_volume(id)) {
@@ -198,7 +202,7 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
       add_name(*volume);
     }
   }
-  return update;
+  return HeartbeatAnswer{std::move(update)};
 }
 
 }  // namespace evac

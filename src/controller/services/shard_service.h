@@ -2,6 +2,7 @@
 
 #include "controller/controller_state.h"
 #include "controller/recovery/record_feed.h"
+#include "controller/services/heartbeat_answer.h"
 
 namespace evac {
 
@@ -10,8 +11,8 @@ class ShardService {
  public:
   ShardService(ControllerState& controller, RpcServer& server, size_t snapshot_page_size);
 
-  Task<Result<HeartbeatRequest::Response>> answer_heartbeat(const HeartbeatRequest& request,
-                                                            const RpcServer::Peer& peer);
+  Task<Result<HeartbeatAnswer>> answer_heartbeat(const HeartbeatRequest& request,
+                                                 const RpcServer::Peer& peer);
 
  private:
   /// True if the answer can be left to the shard's source, because that has kept the view recent.
@@ -19,7 +20,7 @@ class ShardService {
   /// Returns false if the shard has sent another heartbeat meanwhile.
   Task<bool> wait_for_update(const HeartbeatRequest& request, ShardSession& session,
                              TimePoint deadline);
-  Result<HeartbeatRequest::Response> make_update(const HeartbeatRequest& request) const;
+  Result<HeartbeatAnswer> make_update(const HeartbeatRequest& request) const;
 
   ControllerState& controller_;
   size_t snapshot_page_size_;

@@ -65,13 +65,13 @@ class ConnectionThreadsTest : public testing::Test {
     open_result = co_await client.call(OpenVolumeRequest{std::move(name)});
   }
 
-  Task<Result<HeartbeatRequest::Response>> answer_heartbeat(const HeartbeatRequest& request,
-                                                            const RpcServer::Peer& peer) {
+  Task<Result<HeartbeatAnswer>> answer_heartbeat(const HeartbeatRequest& request,
+                                                 const RpcServer::Peer& peer) {
     EXPECT_EQ(&Runtime::get_current(), &loop);
     last_peer = peer;
     if (request.needs_snapshot) co_await sleep_for(1h);
-    co_return HeartbeatRequest::Response{.revision = request.revision,
-                                         .disks = {{request.disks.at(0).disk}}};
+    co_return HeartbeatAnswer{
+        {.revision = request.revision, .disks = {{request.disks.at(0).disk}}}};
   }
 
   EventLoop loop;
