@@ -22,6 +22,8 @@ constexpr Backoff::Growth kOverloadGrowth{2s, 8};
 constexpr Duration kOverloadTimeout = 20s;
 /// Each such refusal also restarts the timeout, up to this multiple of it in all.
 constexpr int kOverloadTimeoutFactor = 12;
+/// After such a refusal. The pings of 10,000 waiting clients would cost more than their requests.
+constexpr Duration kPingSuspension = 10s;
 
 }  // namespace
 
@@ -91,6 +93,9 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
         co_return;
       }
       if (is_overloaded) {
+        for (RpcClient* controller : connections_) {
+          controller->suspend_pings(get_now() + kPingSuspension);
+        }
         const TimePoint limit = start_time + kOverloadTimeoutFactor * timeout;
         deadline = std::max(
             {deadline, start_time + kOverloadTimeout, std::min(get_now() + timeout, limit)});

@@ -1,6 +1,7 @@
 // Requests that arrive by the thousand must not multiply the controllers' work.
 
 #include "fleet/model_cluster.h"
+#include "net/rpc/frame_queue.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/shard_messages.h"
 #include "simulation/scripted_cluster.h"
@@ -66,6 +67,47 @@ TEST_F(HedgingTest, WaitsForAnOverloadedControllerUpToTwelveTimeouts) {
     start_time = get_now();
     EXPECT_FALSE(co_await controllers.call(ProbeShardRequest{}, 10s));
     EXPECT_EQ(get_now() - start_time, 10s);
+    co_return {};
+  });
+}
+
+TEST_F(HedgingTest, SendsNoPingToAControllerThatHasReportedOverload) {
+  run_script([](Network& network) -> Task<Result<void>> {
+    const std::unique_ptr<Listener> listener = EVAC_CO_TRY(network.listen("client:1"));
+    size_t request_count = 0;
+    std::array<size_t, 2> ping_counts{};
+    const auto serve_connection = [&]() -> Task<void> {
+      const std::unique_ptr<Stream> stream = co_await listener->accept();
+      StreamReader reader(*stream);
+      FrameQueue writer(*stream);
+      const auto send_output = [&]() -> Task<void> { co_await writer.run(); };
+      const auto refuse_request = [&](uint16_t method, uint64_t call_id) -> Task<void> {
+        co_await sleep_for(80ms);
+        writer.add_frame({FrameKind::error, method, call_id,
+                          encode_message(Error{ErrorCode::overloaded, "overloaded"})});
+      };
+      TaskScope tasks;
+      tasks.spawn(send_output());
+      writer.add_frame({FrameKind::keepalive, 0, 0, encode_message(Greeting{})});
+      while (const Result<Frame> frame = co_await read_frame(reader)) {
+        if (frame->method == kPingMethod) {
+          ++ping_counts[request_count > 2 ? 1 : 0];
+          writer.add_frame({FrameKind::response, kPingMethod, frame->call_id, {}});
+        } else {
+          ++request_count;
+          tasks.spawn(refuse_request(frame->method, frame->call_id));
+        }
+      }
+    };
+    TaskScope server;
+    server.spawn(serve_connection());
+    RpcClientPool connections(network);
+    connections.get_peers().enable_pings();
+    ControllerClient controllers(connections, {"client:1"});
+    EXPECT_FALSE(co_await controllers.call(ProbeShardRequest{}, 1s));
+    EXPECT_GT(request_count, 5);
+    EXPECT_GT(ping_counts[0], 0);
+    EXPECT_EQ(ping_counts[1], 0);
     co_return {};
   });
 }

@@ -265,6 +265,9 @@ Task<void> RpcClient::measure_delay() {
   };
   while (true) {
     if (!is_active()) co_await request_sent_.wait();
+    while (!ping_age_ && delay_ < kMinimumLateDelay && get_now() < ping_resumption_time_) {
+      co_await sleep_until(ping_resumption_time_);
+    }
     co_await sleep_for(kPingInterval);
     if (ping_age_) {
       *ping_age_ += kPingInterval;

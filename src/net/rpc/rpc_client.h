@@ -65,6 +65,8 @@ class RpcClient {
   const PeerMonitor::Peer& get_peer() const { return peer_; }
   /// Starts a background reconnection, unless one is running or failed a moment ago.
   void request_reconnect();
+  /// Until `time`, sends pings only while the connection is late.
+  void suspend_pings(TimePoint time) { ping_resumption_time_ = time; }
 
  private:
   friend class RpcClientPool;
@@ -149,6 +151,7 @@ class RpcClient {
   bool is_answer_due_ = false;
   /// The age of the unanswered ping. On a new connection, the greeting is the answer.
   std::optional<Duration> ping_age_;
+  TimePoint ping_resumption_time_;
   Duration delay_{};
   Signal request_sent_;
   IntrusiveList<PendingCall> pending_calls_;
