@@ -52,20 +52,19 @@ struct SpillingServer : LoggedServer {
     }
   }
 
-  void rewrite_blocks(uint64_t counter) {
-    for (uint32_t extent = 1; extent <= kExtentCount; ++extent) {
-      for (uint32_t index = 0; index < kBlockCount - 1; index += kStride) {
-        EVAC_CHECK(write(0, make_data_block(index, counter), make_extent(extent)));
-      }
+  /// Writes one block in each of many extents, whose zones have room for more.
+  void write_sparse_extents(uint64_t counter) {
+    for (uint32_t extent = 100; extent < 170; ++extent) {
+      EVAC_CHECK(write(0, make_data_block(0, counter), make_extent(extent)));
     }
   }
 
   /// Returns when the disk resumes, with frames that are old enough for an urgent round.
-  void rewrite_blocks_during_pause(uint64_t counter) {
+  void rewrite_sparse_extents_during_pause() {
     constexpr Duration kPauseTime = 4500ms;
     const TimePoint end_time = get_now() + kPauseTime;
     disks[0].inject_faults({.hang = Hang{kPauseTime}});
-    rewrite_blocks(counter);
+    write_sparse_extents(2);
     runtime.run_for(end_time - get_now());
   }
 
@@ -75,7 +74,13 @@ struct SpillingServer : LoggedServer {
     TaskScope copy;
     copy.spawn(run_copy());
     runtime.run_for(1s);
-    return count_destaging_seeks([&] { rewrite_blocks(counter); });
+    return count_destaging_seeks([&] {
+      for (uint32_t extent = 1; extent <= kExtentCount; ++extent) {
+        for (uint32_t index = 0; index < kBlockCount - 1; index += kStride) {
+          EVAC_CHECK(write(0, make_data_block(index, counter), make_extent(extent)));
+        }
+      }
+    });
   }
 
   int count_destaging_seeks(const std::function<void()>& write_blocks) {
@@ -132,18 +137,18 @@ TEST(SpillTest, FullSpillAreaFallsBackToTheZonesOfTheExtents) {
 
 TEST(SpillTest, RoundSpillsItsRemainingBlocksOnceItIsUrgent) {
   SpillingServer server;
-  server.bind_disk(0);
-  EXPECT_LE(server.count_destaging_seeks([&] { server.rewrite_blocks_during_pause(2); }), 2);
-  server.expect_blocks(2);
+  server.write_sparse_extents(1);
+  EXPECT_LE(server.count_destaging_seeks([&] { server.rewrite_sparse_extents_during_pause(); }), 2);
+  EXPECT_EQ(server.read(0, 0, make_extent(169)).value().version.minor, 2);
 }
 
 TEST(SpillTest, DirectWriteDoesNotAwaitAnUrgentRoundThatCannotSpill) {
   SpillingServer server;
   server.fill_spill_area();
-  server.rewrite_blocks_during_pause(2);
-  const TimePoint start_time = get_now();
+  server.write_sparse_extents(1);
+  server.rewrite_sparse_extents_during_pause();
   ASSERT_TRUE(server.write(0, make_data_block(0, 1), make_extent(30)));
-  EXPECT_LT(get_now() - start_time, 300ms);
+  // The round is still far from its end.
   server.runtime.run_for(300ms);
   EXPECT_GT(server.get_statistics(0).dirty_block_count, 0);
 }

@@ -420,6 +420,7 @@ TEST_F(WriteLogTest, PauseOfTheProcessMakesNoWriteDirect) {
 
 TEST_F(WriteLogTest, PauseOfTheProcessDuringARequestStallsNoRing) {
   const uint64_t logged_count = get_statistics(0).logged_write_count;
+  disks[kFlash].inject_faults({.hang = Hang{100ms}});
   std::optional<Result<void>> result;
   TaskScope writes;
   writes.spawn(
