@@ -1,125 +1,74 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures the network without the product: bare TCP with the fan-out and bytes of load.py.
+"""Measures the network's limit without the product: all machines pull from peers over bare TCP.
 
-A read fetches one block from a random server and a header from another. A write sends one block to
-three. Arrivals are open-loop, and servers answer at once.
+Start it on all storage servers at once, while the cluster is idle.
 """
 
 import argparse
-import asyncio
 import contextlib
-import itertools
 import random
-import struct
+import socket
+import threading
 import time
-from collections import deque
 from pathlib import Path
 
-from common import READ_SHARE, append_record
-from harness.cluster import BLOCK_SIZE
+from common import append_record
+from harness.cluster import MIB
 
-# Sizes of this message's payload and of the response's payload.
-HEADER = struct.Struct("<II56x")
-PAYLOAD = random.randbytes(BLOCK_SIZE)
-READ_SIZES = [(0, BLOCK_SIZE), (0, 0)]
-WRITE_SIZES = [(BLOCK_SIZE, 0)] * 3
-CONNECT_TIMEOUT = 10
-COMPLETION_TIMEOUT = 2
+PAYLOAD = random.randbytes(MIB)
+# The peers start and end at different times, so the measurement omits this much at each end.
+MARGIN_SECONDS = 4
 
 
-class Connection(asyncio.Protocol):
-    """A message completes the oldest call if there is one, and is a request otherwise."""
-
-    def __init__(self) -> None:
-        self.buffer = bytearray()
-        self.calls: deque[asyncio.Future[None]] = deque()
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        assert isinstance(transport, asyncio.Transport)
-        self.transport = transport
-
-    def send_message(self, size: int, response_size: int) -> None:
-        self.transport.write(HEADER.pack(size, response_size) + PAYLOAD[:size])
-
-    def call_server(self, size: int, response_size: int) -> asyncio.Future[None]:
-        self.send_message(size, response_size)
-        self.calls.append(asyncio.Future())
-        return self.calls[-1]
-
-    def data_received(self, data: bytes) -> None:
-        self.buffer += data
-        while len(self.buffer) >= HEADER.size:
-            size, response_size = HEADER.unpack_from(self.buffer)
-            if len(self.buffer) < HEADER.size + size:
-                return
-            del self.buffer[:HEADER.size + size]
-            if self.calls:
-                self.calls.popleft().set_result(None)
-            else:
-                self.send_message(response_size, 0)
+def send_payloads(connection: socket.socket) -> None:
+    with connection, contextlib.suppress(OSError):
+        while True:
+            connection.sendall(PAYLOAD)
 
 
-async def serve_requests(arguments: argparse.Namespace) -> None:
-    loop = asyncio.get_running_loop()
-    server = await loop.create_server(Connection, arguments.listen, arguments.port, backlog=1024)
-    await server.serve_forever()
+def accept_peers(listener: socket.socket) -> None:
+    while True:
+        threading.Thread(target=send_payloads, args=listener.accept()[:1], daemon=True).start()
 
 
-async def connect_servers(addresses: list[str], port: int) -> list[Connection]:
-    """Omits the servers that cannot be reached, such as a lost one."""
-    connections = []
-
-    async def connect_server(address: str) -> None:
-        with contextlib.suppress(OSError):
-            async with asyncio.timeout(CONNECT_TIMEOUT):
-                loop = asyncio.get_running_loop()
-                connections.append((await loop.create_connection(Connection, address, port))[1])
-
-    await asyncio.gather(*map(connect_server, addresses))
-    return connections
+def receive_payloads(peer: str, port: int, received_bytes: dict[str, int]) -> None:
+    buffer = bytearray(MIB)
+    while True:
+        with contextlib.suppress(OSError), socket.create_connection((peer, port)) as connection:
+            while size := connection.recv_into(buffer):
+                received_bytes[peer] += size
+        time.sleep(0.1)
 
 
-async def generate_load(arguments: argparse.Namespace) -> None:
-    connections = await connect_servers(arguments.servers, arguments.port)
-    latencies_ms: dict[str, list[int]] = {"reads": [], "writes": []}
-
-    def start_operation(scheduled_time: float) -> None:
-        kind = "reads" if random.random() < READ_SHARE else "writes"
-        sizes = READ_SIZES if kind == "reads" else WRITE_SIZES
-        calls = map(Connection.call_server, random.sample(connections, len(sizes)), *zip(*sizes))
-        asyncio.gather(*calls).add_done_callback(
-            lambda _: latencies_ms[kind].append(round(1000 * (time.time() - scheduled_time)))
-        )
-
-    start_time = scheduled_time = time.time()
-    for offered_count in itertools.count():
-        scheduled_time += random.expovariate(arguments.rate)
-        if max(scheduled_time, time.time()) > start_time + arguments.duration:
-            break
-        if scheduled_time > time.time() or offered_count % 16 == 0:
-            await asyncio.sleep(scheduled_time - time.time())
-        start_operation(scheduled_time)
-    completed_count = sum(map(len, latencies_ms.values()))
-    await asyncio.sleep(COMPLETION_TIMEOUT)
-    append_record(arguments.output_directory / "network.jsonl", {
-        "rate": arguments.rate, "start_time": start_time, "server_count": len(connections),
-        "operations_per_second": completed_count / arguments.duration, **latencies_ms,
-    })
-
-
-def run_command() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def measure_network() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
     add = parser.add_argument
-    role = parser.add_mutually_exclusive_group(required=True)
-    role.add_argument("--listen", help="serve on this address until killed")
-    role.add_argument("--servers", nargs="+", help="addresses to send the load to")
-    add("--port", type=int, default=7100)
-    add("--rate", type=int, default=1100, help="operations a second")
-    add("--duration", type=int, default=15, help="seconds")
-    add("--output-directory", type=Path, default=Path())
+    add("--servers", nargs="+", required=True, help="addresses of all machines, in one order")
+    add("--index", type=int, required=True, help="of this machine in --servers")
+    add("--port", type=int, default=7100, help="TCP port of all machines")
+    add("--peer-count", type=int, default=8, help="sources of each machine")
+    add("--duration", type=int, default=6, help="measured seconds")
+    add("--output-directory", type=Path, required=True, help="for network.jsonl")
     arguments = parser.parse_args()
-    asyncio.run(serve_requests(arguments) if arguments.listen else generate_load(arguments))
+    servers, index = arguments.servers, arguments.index
+    listener = socket.create_server((servers[index], arguments.port))
+    threading.Thread(target=accept_peers, args=(listener,), daemon=True).start()
+    received_bytes = dict.fromkeys(
+        (servers[index + 1:] + servers[:index])[:arguments.peer_count], 0
+    )
+    for peer in received_bytes:
+        threading.Thread(
+            target=receive_payloads, args=(peer, arguments.port, received_bytes), daemon=True
+        ).start()
+    time.sleep(MARGIN_SECONDS)
+    initial_bytes = sum(received_bytes.values())
+    time.sleep(arguments.duration)
+    rate = (sum(received_bytes.values()) - initial_bytes) / arguments.duration / 1e6
+    append_record(arguments.output_directory / "network.jsonl", {"mb_per_second": round(rate, 1)})
+    time.sleep(MARGIN_SECONDS)
 
 
 if __name__ == "__main__":
-    run_command()
+    measure_network()
