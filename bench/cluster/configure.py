@@ -8,8 +8,9 @@ import argparse
 import json
 from pathlib import Path
 
-ETCD_CLIENT_OFFSET, ETCD_PEER_OFFSET, CONTROLLER_OFFSET, GATEWAY_OFFSET, STORAGE_OFFSET = range(5)
-ROLES = ("etcd", "controller", "storage", "gateway")
+ETCD_CLIENT_OFFSET, ETCD_PEER_OFFSET, CONTROLLER_OFFSET, STORAGE_OFFSET = range(4)
+ROLES = ("etcd", "controller", "storage")
+CONTROLLER_COUNT = 3
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -20,18 +21,19 @@ def parse_arguments() -> argparse.Namespace:
     add("--roles", nargs="+", choices=ROLES, required=True)
     add("--address", required=True, help="IPv4 address of this machine")
     add("--index", type=int, required=True, help="among the machines with these roles, from 0")
-    add("--controllers", nargs=3, required=True, help="addresses of the etcd and controller hosts")
+    add("--etcd-hosts", nargs="+", required=True,
+        help="three or five addresses; the first three also have a controller")
     add("--config-directory", type=Path, required=True)
     add("--data-directory", type=Path, required=True)
-    add("--base-port", type=int, default=7000, help="first of 4 ports plus one for each thread")
+    add("--base-port", type=int, default=7000, help="first of 3 ports plus one for each thread")
     add("--rack-count", type=int, default=10)
     add("--certificates", type=Path,
         help="has the credential directory ROLE-INDEX of each process, and `operator`")
     add("--disk-count", type=int, default=20, help="simulated, compact disks of a server")
-    add("--disk-model", default="hdd")
+    add("--disk-model", default="nearline")
     add("--disk-size", default="64GiB")
-    add("--extent-size", default="1GiB")
-    add("--thread-count", type=int, default=1, help="of a storage server or gateway")
+    add("--extent-size", default="128MiB")
+    add("--thread-count", type=int, default=3, help="of a storage server")
     return parser.parse_args()
 
 
@@ -54,14 +56,16 @@ def make_configs(arguments: argparse.Namespace) -> dict[str, dict[str, object]]:
         directory = arguments.certificates
         return {"certificates": str(directory.resolve() / name)} if directory else {}
 
-    controllers = [format_address(CONTROLLER_OFFSET, host) for host in arguments.controllers]
+    controllers = [
+        format_address(CONTROLLER_OFFSET, host) for host in arguments.etcd_hosts[:CONTROLLER_COUNT]
+    ]
     members = [
         {
             "name": f"etcd-{index}",
             "client": format_address(ETCD_CLIENT_OFFSET, host),
             "peer": format_address(ETCD_PEER_OFFSET, host),
         }
-        for index, host in enumerate(arguments.controllers)
+        for index, host in enumerate(arguments.etcd_hosts)
     ]
     role_keys: dict[str, dict[str, object]] = {
         "etcd": {"members": members},
@@ -78,26 +82,23 @@ def make_configs(arguments: argparse.Namespace) -> dict[str, dict[str, object]]:
             "threads": arguments.thread_count,
             "simulated_disk_model": arguments.disk_model,
             "compact_disks": True,
+            # The default would hold an unrealistic share of the small working set.
+            "read_cache_size": "0",
             "disks": [
                 {"path": f"disk-{index}.img", "size": arguments.disk_size}
                 for index in range(arguments.disk_count)
             ],
         },
-        "gateway": {
-            "listen": format_address(GATEWAY_OFFSET),
-            "controllers": controllers,
-            "threads": arguments.thread_count,
-        },
     }
     configs: dict[str, dict[str, object]] = {
         "client": get_certificate_keys("operator") | {"controllers": controllers}
     }
-    if "gateway" in arguments.roles:
-        configs["client"]["gateways"] = [format_address(GATEWAY_OFFSET)]
     for role in arguments.roles:
         name = f"{role}-{arguments.index}"
         data_directory = str(arguments.data_directory.resolve() / name)
-        common_keys = {"role": role, "name": name, "data_directory": data_directory}
+        common_keys = {
+            "role": role, "name": name, "data_directory": data_directory, "log_level": "debug"
+        }
         security_keys = get_certificate_keys(name) or {"trusted_network": True}
         configs[role] = common_keys | security_keys | role_keys[role]
     return configs

@@ -39,7 +39,7 @@ create_namespace() {
 start_roles() {
   local role path=$directory/$2-$3
   "$programs/configure.py" --index "$3" --address "$4" --roles "${@:5}" \
-    --controllers 10.9.0.{1,2,3} --config-directory "$path" --data-directory "$path"
+    --etcd-hosts 10.9.0.{1,2,3} --config-directory "$path" --data-directory "$path"
   for role in "${@:5}"; do
     nsenter --target "$1" --net evac run "$path/$role.toml" &> "$path/$role.log" &
     process_ids+=($!)
@@ -63,7 +63,7 @@ cap_uplink() { cap_link $$ uplink "$rack" "$1"; }
 stop_server() { kill -KILL "${server_ids[$1]}"; }
 
 run_load() {
-  "$programs/load.py" "$@" --index 0 --no-history --volume-count $((2 * server_count)) \
+  "$programs/load.py" "$@" --index 0 --volume-count $((2 * server_count)) \
     --thread-count 2 --output-directory "$directory" --state-directory "$directory" >&2
 }
 
@@ -97,7 +97,7 @@ done
 timeout 90 sh -c "until [ \$(evac disk list --ids | wc -w) = $((20 * server_count)) ]; do sleep 1; done"
 evac sim timing off >&2
 run_load create
-run_load fill --drained-mib 320 --lost-mib 32
+run_load fill
 run_load prefill
 evac sim timing on >&2
 eval "$3"

@@ -1,177 +1,178 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Prints the figures of a run as JSON, from the output directories of its machines."""
+"""Prints the figures of a run, from the output directories of its machines."""
 
 import argparse
-import gzip
 import itertools
 import json
-import re
-import statistics
 import subprocess
-import tempfile
-from collections import Counter, defaultdict
+from collections import Counter
+from datetime import datetime
 from pathlib import Path
 
-from common import LOST_SERVER, read_records, summarize_latencies
+from common import read_records
 from harness.cluster import BLOCK_SIZE, JsonObject
-from load import PHASES
+from machine import (
+    Machine, compute_mean_rates, count_log_events, get_mean_network_rate, get_percentiles,
+    summarize_processes, summarize_servers,
+)
 
-WARM_UP_SECONDS = 5
-PROCESS_ROLES = ("controller", "etcd", "storage", "gateway", "bench")
+# A disk transfers 150 MB/s, with 4 KiB of header for each 64 KiB. A moved byte is read at its
+# source, and written and read back at its target.
+DISK_COPY_MB_PER_SECOND = 150 * 64 / 68 / 3
+CLIENT_ACTIVITIES = ("client_read", "client_write", "log", "destaging")
 
 
 def list_files(directories: list[Path], name: str) -> list[Path]:
     return [directory / name for directory in directories if (directory / name).exists()]
 
 
-def merge_reports(paths: list[Path], *flags: str) -> JsonObject:
+def summarize_load(paths: list[Path], *flags: str) -> JsonObject:
     """The exit status is ignored, since it is 1 for any report with a failed request."""
     command = ["evac", "bench", "merge", "--json", *map(str, paths), *flags]
-    return dict(json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout))
-
-
-def summarize_load(report: JsonObject) -> JsonObject:
-    keys = ("duration_seconds", "operations_per_second", "bytes_per_second", "longest_stall_ms",
-            "errors", "wrong_reads")
-    operation_keys = ("operations_per_second", "p50_ms", "p99_ms", "p999_ms", "max_ms")
-    return {key: report[key] for key in keys} | {
-        name: {key: report[name][key] for key in operation_keys} for name in ("reads", "writes")
+    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+    keys = ("operations_per_second", "longest_stall_ms", "errors", "wrong_reads")
+    return {key: round(report[key]) for key in keys} | {
+        f"{name}_ms_p50_p99_p999": [round(report[name][f"p{key}_ms"], 1) for key in (50, 99, 999)]
+        for name in ("reads", "writes")
     }
 
 
-def summarize_machines(machines: list[list[JsonObject]], start: float, end: float) -> JsonObject:
-    """Returns the median and maximum of each figure over the machines that were up throughout."""
-    figures: dict[str, list[float]] = defaultdict(list)
-    round_trips_ms: list[int] = []
-    for all_samples in machines:
-        samples = [sample for sample in all_samples if start - 1 <= sample["time"] <= end + 1]
-        if len(samples) < 2 or samples[-1]["time"] < end - 1:
-            continue
-        first, last = samples[0], samples[-1]
-        duration = last["time"] - first["time"]
-        roles = [role for role in PROCESS_ROLES if role in first and role in last]
-        if not roles:
-            continue
-        figures[f"{roles[0]}_machine_cores"].append(
-            (last["cpu_seconds"] - first["cpu_seconds"]) / duration
-        )
-        for role in roles:
-            cpu_seconds = last[role]["cpu_seconds"] - first[role]["cpu_seconds"]
-            figures[f"{role}_cores"].append(cpu_seconds / duration)
-            figures[f"{role}_rss_mib"].append(last[role]["rss_mib"])
-            figures[f"{role}_sockets"].append(
-                max(sample.get(role, {}).get("sockets", 0) for sample in samples)
-            )
-        round_trips_ms += [value for sample in samples for value in sample["round_trips_ms"]]
-    summary: JsonObject = {
-        key: {"median": statistics.median(values), "max": max(values)}
-        for key, values in sorted(figures.items())
-    }
-    if len(round_trips_ms) > 1:
-        summary["round_trip_ms"] = summarize_latencies(round_trips_ms)
-    return summary
+def count_healthy_disks(sample: JsonObject) -> int:
+    return int(sample["disk_count"]) - len(sample["flagged_extent_counts"])
 
 
 def summarize_moves(samples: list[JsonObject]) -> JsonObject:
-    first, last = samples[0], samples[-1]
-    server_rates = {
-        server: max(count - first["copied_blocks"][server], 0) * BLOCK_SIZE / 1e6
-        / (last["time"] - first["time"])
-        for server, count in last["copied_blocks"].items()
-    }
+    """The rate counts the blocks that are flushed on their targets, before the read-back."""
+    block_count = sum(
+        max(later["copied_block_count"] - earlier["copied_block_count"], 0)
+        for earlier, later in itertools.pairwise(samples)
+    )
+    seconds = samples[-1]["time"] - samples[0]["time"]
+    megabytes = block_count * BLOCK_SIZE / 1e6
     return {
-        "cutover_count": last["cutovers_total"] - first["cutovers_total"],
-        "copy_mb_per_second": sum(server_rates.values()),
-        "copy_mb_per_second_by_target": server_rates,
+        "seconds": round(seconds),
+        "flushed_mb_per_second": round(megabytes / seconds / count_healthy_disks(samples[0]), 2),
+        "cutover_count": samples[-1]["cutovers_total"] - samples[0]["cutovers_total"],
         "max_moves_active": max(sample["moves_active"] for sample in samples),
         "min_copies": min(sample["min_copies"] for sample in samples),
-        "leaders": sorted({sample["leader"] for sample in samples}),
+        "leaders": sorted({str(sample["leader"]) for sample in samples}),
     }
 
 
-def summarize_network(directories: list[Path]) -> JsonObject:
-    """Groups the runs of network.py by their rate."""
-    runs_by_rate = defaultdict(list)
-    for path in list_files(directories, "network.jsonl"):
-        for run in read_records(path):
-            runs_by_rate[run["rate"]].append(run)
+def compute_limits(
+    servers: list[Machine], baseline: list[JsonObject], megabytes: float
+) -> JsonObject:
+    """Returns the seconds that the copies need with all that the clients leave of a resource."""
+    rates = compute_mean_rates(servers, baseline[0]["time"], baseline[-1]["time"])
+    busy_disk_count = len(servers) * sum(rates[f"disk_{name}"] for name in CLIENT_ACTIVITIES)
+    free_disk_count = count_healthy_disks(baseline[0]) - busy_disk_count
+    limits = {"disks": round(megabytes / DISK_COPY_MB_PER_SECOND / free_disk_count)}
+    if network_rate := get_mean_network_rate(servers):
+        limits["network"] = round(megabytes / len(servers) / (network_rate - rates["received_mb"]))
+    return limits
+
+
+def summarize_drain(
+    servers: list[Machine], baseline: list[JsonObject], samples: list[JsonObject]
+) -> JsonObject:
+    """`samples` begin before the flags. A drain that was cut off has the rate 0."""
+    start = samples[0]["time"]
+    empty_seconds = [
+        next((sample["time"] for sample in samples if not sample["flagged_extent_counts"][index]),
+             samples[-1]["time"]) - start
+        for index in range(len(samples[0]["flagged_extent_counts"]))
+    ]
+    end = start + max(empty_seconds)
+    is_complete = not any(samples[-1]["flagged_extent_counts"])
+    megabytes = samples[0]["flagged_bytes"] / 1e6
+    copies = {server: items for server in servers if (items := server.list_copies(start, end))}
+    stage_ends = {
+        "first_copy_started": [
+            min(copy["end_time"] - sum(copy["seconds"].values()) for copy in items)
+            for items in copies.values()
+        ],
+        "copies_durable": [
+            max(copy["end_time"] - copy["seconds"]["read_back"] for copy in items)
+            for items in copies.values()
+        ],
+        "copies_read_back": [max(copy["end_time"] for copy in items) for items in copies.values()],
+    }
+    bulk_end = get_percentiles(stage_ends["copies_read_back"], 90)[0]
+    last_servers = [
+        server for server, time in zip(copies, stage_ends["copies_read_back"]) if time >= bulk_end
+    ]
+    rate = megabytes / count_healthy_disks(samples[0]) / (end - start)
     return {
-        str(rate): {
-            "offered_per_second": rate * len(runs),
-            "operations_per_second": sum(run["operations_per_second"] for run in runs),
-        } | {
-            f"{kind}_ms": summarize_latencies([value for run in runs for value in run[kind]])
-            for kind in ("reads", "writes")
-        } for rate, runs in runs_by_rate.items()
+        "drained_gb": round(megabytes / 1000),
+        "seconds": round(end - start),
+        "mb_per_second_per_healthy_disk": round(rate, 2) if is_complete else 0,
+        "limit_seconds": compute_limits(servers, baseline, megabytes),
+        "bare_network_mb_per_second_p10_p50_p90": get_percentiles(
+            (server.network_mb_per_second for server in servers), 10, 50, 90
+        ),
+        "finish_seconds_p50_p90_last": {
+            name: get_percentiles((time - start for time in times), 50, 90, 100)
+            for name, times in stage_ends.items()
+        } | {"flagged_disks_empty": get_percentiles(empty_seconds, 50, 90, 100)},
+        "all_servers_until_p90": summarize_servers(servers, start, bulk_end),
+        "last_servers": summarize_servers(last_servers, start, end),
     }
 
 
-def summarize_histories(directories: list[Path]) -> JsonObject:
-    checks = [json.loads(path.read_text()) for path in list_files(directories, "history.json")]
-    return {
-        "volume_count": len(checks),
-        "operation_counts": sum((Counter(item["operation_counts"]) for item in checks), Counter()),
-    } | {key: sum(check[key] for check in checks) for key in ("violation_count", "error_count")}
-
-
-def extract_reports(directories: list[Path], phase: str, temporary_directory: Path) -> list[Path]:
-    paths = []
-    for index, compressed_path in enumerate(list_files(directories, f"{phase}.json.gz")):
-        paths.append(temporary_directory / f"{phase}-{index}.json")
-        paths[-1].write_bytes(gzip.decompress(compressed_path.read_bytes()))
-    return paths
-
-
-def find_common_window(paths: list[Path]) -> tuple[float, float]:
-    """Returns the period in which all client machines ran the phase, without its warm-up."""
-    reports = [json.loads(path.read_text()) for path in paths]
-    return (
-        max(report["start_time"] for report in reports) + WARM_UP_SECONDS,
-        min(report["start_time"] + report["duration_seconds"] for report in reports) - 1,
-    )
-
-
-def build_report(directories: list[Path], temporary_directory: Path) -> JsonObject:
-    machines = [read_records(path) for path in list_files(directories, "machine.jsonl")]
+def build_report(directories: list[Path]) -> JsonObject:
+    machines = [Machine(path.parent) for path in list_files(directories, "machine.jsonl")]
+    servers = [machine for machine in machines if machine.is_server]
     statuses = read_records(list_files(directories, "status.jsonl")[0])
-    events = json.loads(list_files(directories, "events.json")[0].read_text())
-    paths = {phase: extract_reports(directories, phase, temporary_directory) for phase in PHASES}
+    load_paths = list_files(directories, "mixed.json")
 
-    def summarize_window(phase: str, start: float, end: float) -> JsonObject:
-        load = merge_reports(paths[phase], f"--from={start:.3f}", f"--to={end:.3f}")
-        return summarize_load(load) | {"machines": summarize_machines(machines, start, end)}
+    def summarize_period(start: float, end: float) -> JsonObject:
+        # The last interval of the load would reach into the next step.
+        return summarize_load(load_paths, f"--from={start:.3f}", f"--to={end - 2:.3f}")
 
-    windows = {}
+    report: JsonObject = {"load": summarize_load(load_paths)}
+    earlier_samples: list[JsonObject] = []
+    baseline = earlier_samples
     for name, group in itertools.groupby(statuses, key=lambda sample: str(sample["window"])):
         samples = list(group)
-        if samples[-1]["time"] - samples[0]["time"] > 2:
-            # The last interval of the load would reach into the next step.
-            load = summarize_window("mixed", samples[0]["time"], samples[-1]["time"] - 1)
-            windows[name] = load | summarize_moves(samples)
-    if paths["overload"]:
-        windows["overload"] = summarize_window("overload", *find_common_window(paths["overload"]))
-    return {
-        "format": "evac-cluster-report-3",
-        "phases": {
-            phase: {"machine_count": len(files)} | summarize_load(merge_reports(files))
-            for phase, files in paths.items() if files
-        },
-        "false_offline_events": [
-            event for event in events
-            if event["kind"] == "offline" and not re.search(rf"{LOST_SERVER}\b", event["message"])
-        ],
-        "windows": windows,
-        "network": summarize_network(directories),
-        "history": summarize_histories(directories),
-    }
+        # A fault can precede the call of storm.py that records its window.
+        window = earlier_samples[-1:] + samples
+        start, end = window[0]["time"], window[-1]["time"]
+        if end - start > 4:
+            report[name] = summarize_period(start, end) | summarize_moves(window) | {
+                "servers": summarize_servers(servers, start, end) if servers else {},
+                "largest_cores_mib_sockets": summarize_processes(machines, start, end),
+                "log_events": count_log_events(machines, start, end),
+            }
+        if name.startswith("baseline"):
+            baseline = samples
+        elif name.startswith("drain") and baseline and servers:
+            drain = summarize_drain(servers, baseline, statuses[len(earlier_samples):])
+            load = summarize_period(start, start + drain["seconds"])
+            report[f"{name}-to-last-cutover"] = load | drain
+        earlier_samples = earlier_samples + samples
+    events = json.loads(list_files(directories, "events.json")[0].read_text())
+    report["events"] = Counter(
+        event["kind"] for event in events
+        if datetime.fromisoformat(event["time"]).timestamp() >= statuses[0]["time"]
+    )
+    return report
+
+
+def format_report(report: JsonObject, indent: str = "") -> str:
+    if not any(isinstance(value, dict) for value in report.values()):
+        fields = " ".join(f"{key}={json.dumps(value)}" for key, value in report.items())
+        return f" {fields}"
+    return "".join(
+        f"\n{indent}{key}:"
+        + (format_report(value, indent + "  ") if isinstance(value, dict) else f" {value}")
+        for key, value in report.items()
+    )
 
 
 def print_report() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", nargs="+", type=Path, metavar="DIRECTORY")
-    directories = parser.parse_args().directories
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        print(json.dumps(build_report(directories, Path(temporary_directory)), indent=1))
+    print(format_report(build_report(parser.parse_args().directories)).strip())
 
 
 if __name__ == "__main__":

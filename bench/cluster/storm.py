@@ -1,50 +1,45 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Runs the operator's steps of a storm. Each one starts a window of report.py.
 
-baseline   changes nothing
-continue   changes nothing, and only ends the previous window
-drain      drains one disk in 30
-fail-disk  kills the fullest draining disk
-loss       changes nothing; stop the lost server by other means
-repair     confirms the loss of that server, and ends early when its extents are repaired
-cancel     returns the drained disks to service, so that a drain can be repeated
+baseline  changes nothing
+drain     drains one disk in 30, and ends early when they are empty
+continue  changes nothing, and ends early likewise; use it after stopping the servers of rack-1
+repair    confirms the loss of rack-1, and ends early when its disks are empty too
+cancel    returns the drained disks to service, so that a drain can be repeated
 """
 
 import argparse
 import json
 import time
-from collections import Counter
 from pathlib import Path
 
-from common import LOST_SERVER, append_record, get_cluster, select_flagged_disks
+from common import LOST_RACK, append_record, get_cluster, is_flagged
+from harness.cluster import JsonObject
 
-STEPS = ("baseline", "continue", "drain", "fail-disk", "loss", "repair", "cancel")
-# Listing 12,000 disks is itself a load on a controller.
-SAMPLE_INTERVAL = 2
+STEPS = ("baseline", "drain", "continue", "repair", "cancel")
+STATUS_KEYS = ("min_copies", "moves_active", "cutovers_total", "leader")
 
 
-def record_sample(output_directory: Path, window: str) -> int:
-    """Returns the number of extents on the lost server."""
+def record_sample(arguments: argparse.Namespace, window: str) -> JsonObject:
     status, disks = get_cluster().run_json("status"), get_cluster().list_disks()
-    copied_blocks: Counter[str] = Counter()
-    for disk in disks:
-        copied_blocks[disk["server"]] += disk["copied_block_count"]
-    append_record(output_directory / "status.jsonl", {
-        "window": window, "time": time.time(), "copied_blocks": copied_blocks,
-        **{key: status[key] for key in ("min_copies", "moves_active", "cutovers_total", "leader")},
-    })
-    return sum(disk["extent_count"] for disk in disks if disk["server"] == LOST_SERVER)
+    flagged = [disk for disk in disks if is_flagged(disk["id"], arguments.storm_index)]
+    sample = {
+        "window": window, "time": time.time(), "disk_count": len(disks),
+        "copied_block_count": sum(disk["copied_block_count"] for disk in disks),
+        "flagged_bytes": sum(disk["used_bytes"] for disk in flagged),
+        "flagged_extent_counts": [disk["extent_count"] for disk in flagged],
+        "lost_extent_count": sum(
+            disk["extent_count"] for disk in disks if disk["rack"] == LOST_RACK
+        ),
+    } | {key: status[key] for key in STATUS_KEYS}
+    append_record(arguments.output_directory / "status.jsonl", sample)
+    return sample
 
 
-def start_step(step: str) -> None:
-    cluster = get_cluster()
-    if step in ("drain", "cancel"):
-        cluster.run("disk", "drain" if step == "drain" else "undrain", *select_flagged_disks())
-    elif step == "fail-disk":
-        draining = cluster.run_json("disk", "list", "--state=draining")
-        cluster.run("sim", "fail", max(draining, key=lambda disk: int(disk["extent_count"]))["id"])
-    elif step == "repair":
-        cluster.run("disk", "fail", *cluster.list_disk_ids(LOST_SERVER))
+def is_step_complete(step: str, sample: JsonObject) -> bool:
+    if step in ("baseline", "cancel") or any(sample["flagged_extent_counts"]):
+        return False
+    return step != "repair" or sample["lost_extent_count"] == 0
 
 
 def parse_step(text: str) -> tuple[str, float]:
@@ -58,22 +53,28 @@ def run_steps() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("steps", nargs="+", type=parse_step, metavar="STEP[:SECONDS]")
-    parser.add_argument("--output-directory", type=Path, required=True)
+    add = parser.add_argument
+    add("steps", nargs="+", type=parse_step, metavar="STEP[:SECONDS]")
+    add("--output-directory", type=Path, required=True, help="a later call appends to its files")
+    add("--storm-index", type=int, default=0, help="which thirtieth of the disks, from 0 to 29")
+    add("--sample-interval", type=float, default=1, help="seconds; a sample lists all disks")
     arguments = parser.parse_args()
-    start_time = time.strftime("%FT%TZ", time.gmtime())
-    end_time = time.time()
+    cluster = get_cluster()
+    flagged_ids = [key for key in cluster.list_disk_ids() if is_flagged(key, arguments.storm_index)]
+    commands = {
+        "drain": ["drain", *flagged_ids], "cancel": ["undrain", *flagged_ids],
+        "repair": ["fail", *cluster.run("disk", "list", "--ids", "--rack", LOST_RACK).stdout.split()],
+    }
     for index, (step, seconds) in enumerate(arguments.steps):
-        window = f"{index}-{step}"
-        end_time += seconds
-        record_sample(arguments.output_directory, window)
-        start_step(step)
-        while (remaining_seconds := end_time - time.time()) > 0:
-            time.sleep(min(SAMPLE_INTERVAL, remaining_seconds))
-            if record_sample(arguments.output_directory, window) == 0 and step == "repair":
-                break
-    events = [event for event in get_cluster().run_json("events") if event["time"] >= start_time]
-    (arguments.output_directory / "events.json").write_text(json.dumps(events))
+        window = f"{step}-{index}"
+        sample = record_sample(arguments, window)
+        end_time = sample["time"] + seconds
+        if step in commands:
+            cluster.run("disk", *commands[step])
+        while time.time() < end_time and not is_step_complete(step, sample):
+            time.sleep(arguments.sample_interval)
+            sample = record_sample(arguments, window)
+    (arguments.output_directory / "events.json").write_text(json.dumps(cluster.run_json("events")))
 
 
 if __name__ == "__main__":
