@@ -23,3 +23,6 @@ Measured once, on release 0.4 before any change below. Six disks with 69 GB were
 | A copy waits for | 78% the transfer, 9% its source, 9% more urgent copies, 3% the read-back |
 | The last servers | Had no more work; there is no tail |
 | In the way | The [copy window](copy-window.md). It takes the network's jitter (round trip p50 5 ms, p99 60) for a queue, and uses 23 of 250 spare MB/s. |
+
+A second set of ten machines, on quieter hosts, copied 80 MB/s a server with the same window. The hosts thus matter more than any
+effect of size, so sizes must be compared on the same machines: 100 of them, as ten clusters and as one.
