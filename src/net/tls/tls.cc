@@ -1,6 +1,7 @@
 #include "net/tls/tls.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <deque>
@@ -21,13 +22,26 @@ constexpr size_t kMaximumPendingConnections = 1024;
 /// A peer with an expired certificate reconnects more often than this.
 constexpr Duration kExpiredPeerRetention = 1min;
 
+int get_socket(const Stream& stream) {
+  const auto* tcp = dynamic_cast<const TcpStream*>(&stream);
+  return tcp != nullptr ? tcp->get_socket().get() : -1;
+}
+
+bool has_peer_closed(const Stream& stream) {
+  pollfd request{.fd = get_socket(stream), .events = POLLRDHUP, .revents = 0};
+  return ::poll(&request, 1, 0) > 0;
+}
+
 class TlsListener final : public Listener {
  public:
   TlsListener(std::unique_ptr<Listener> inner, TlsContext context)
       : inner_(std::move(inner)), context_(std::move(context)) {}
 
   Task<std::unique_ptr<Stream>> accept() override {
-    if (tasks_.is_empty()) tasks_.spawn(accept_connections());
+    if (tasks_.is_empty()) {
+      tasks_.spawn(accept_connections());
+      tasks_.spawn(start_handshakes());
+    }
     while (authenticated_.empty()) co_await handshake_completed_.wait();
     std::unique_ptr<Stream> stream = std::move(authenticated_.front().first);
     authenticated_.pop_front();
@@ -39,6 +53,22 @@ class TlsListener final : public Listener {
     while (true) {
       Semaphore::Permit permit = co_await pending_limit_.acquire();
       std::unique_ptr<Stream> stream = co_await inner_->accept();
+      accepted_.emplace_back(std::move(stream), std::move(permit));
+      connection_accepted_.notify_all();
+    }
+  }
+
+  /// Takes the newest connection first. In the order of arrival, a backlog that outlasts the peers'
+  /// timeout would let no handshake succeed, and their retries would sustain it.
+  Task<void> start_handshakes() {
+    while (true) {
+      while (accepted_.empty()) co_await connection_accepted_.wait();
+      while (accepted_.size() > 1 && has_peer_closed(*accepted_.front().first)) {
+        accepted_.pop_front();
+      }
+      auto [stream, permit] = std::move(accepted_.back());
+      accepted_.pop_back();
+      if (!accepted_.empty() && has_peer_closed(*stream)) continue;
       tasks_.spawn(authenticate_peer(std::move(stream), std::move(permit)));
       // A handshake takes milliseconds of CPU time. With a hundred in one round, the established
       // connections would time out, and their reconnections would keep the thread saturated.
@@ -62,7 +92,9 @@ class TlsListener final : public Listener {
   std::unique_ptr<Listener> inner_;
   TlsContext context_;
   Semaphore pending_limit_{kMaximumPendingConnections};
+  std::deque<std::pair<std::unique_ptr<Stream>, Semaphore::Permit>> accepted_;
   std::deque<std::pair<std::unique_ptr<Stream>, Semaphore::Permit>> authenticated_;
+  Signal connection_accepted_;
   Signal handshake_completed_;
   TaskScope tasks_;
 };
@@ -93,11 +125,6 @@ int verify_certificate(int is_valid, X509_STORE_CTX* store) {
                                  std::chrono::steady_clock::now() + kExpiredPeerRetention);
   }
   return is_valid;
-}
-
-int get_socket(const Stream& stream) {
-  const auto* tcp = dynamic_cast<const TcpStream*>(&stream);
-  return tcp != nullptr ? tcp->get_socket().get() : -1;
 }
 
 Task<Result<void>> establish_connection(TlsStream& stream, int socket,

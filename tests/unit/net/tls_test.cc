@@ -59,6 +59,30 @@ TEST_F(TlsTest, CarriesRpcAndIdentityWhileAnotherHandshakeIsStalled) {
   EXPECT_EQ(last_peer->identity, (PeerIdentity{"client", "tenant, O=x"}));
 }
 
+TEST_F(TlsTest, BacklogOfHandshakesDoesNotDelayANewPeer) {
+  constexpr size_t kWaitingPeerCount = 32;
+  const std::string backlog_address = find_free_address();
+  const auto listener = server_network->listen(backlog_address).value();
+  const TlsContext waiting_context = load_context({{"client", "waiting"}});
+  const TlsContext new_context = load_context({{"client", "new"}});
+  std::vector<std::unique_ptr<Stream>> streams;
+  const auto upgrade_stream = [&](TlsContext context,
+                                  std::unique_ptr<Stream> stream) -> Task<void> {
+    auto upgraded = co_await context.upgrade_client(std::move(stream));
+    if (upgraded) streams.push_back(std::move(*upgraded));
+  };
+  TaskScope handshakes;
+  for (size_t index = 0; index <= kWaitingPeerCount; ++index) {
+    handshakes.spawn(upgrade_stream(index < kWaitingPeerCount ? waiting_context : new_context,
+                                    loop.run(tcp.connect(backlog_address)).value()));
+  }
+  std::vector<std::string> names;
+  while (names.size() <= kWaitingPeerCount) {
+    names.push_back(loop.run(listener->accept())->get_peer_identity()->name);
+  }
+  EXPECT_LT(std::ranges::find(names, "new") - names.begin(), kWaitingPeerCount / 2);
+}
+
 TEST_F(TlsTest, RejectsForeignExpiredAndPlaintextPeersAndWrongRole) {
   const std::filesystem::path foreign = directory.get_path() / "foreign";
   ASSERT_TRUE(create_certificate_authority(foreign));
