@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kMedianLifetime = 20ms;
 /// A delay is remembered for one to two periods.
 constexpr Duration kMemoryPeriod = 2s;
+/// A pool sends about this many pings in kPingInterval at most; see journal/scale-out.md.
+constexpr int64_t kPingsPerInterval = 16;
+constexpr Duration kMaximumPingInterval = 250ms;
 
 }  // namespace
 
@@ -41,6 +44,11 @@ Duration PeerMonitor::Peer::get_late_duration() const {
 PeerMonitor::Peer& PeerMonitor::get_peer(const std::string& address) {
   const Result<HostPort> parsed = parse_address(address);
   return peers_[parsed && !is_loopback_address(address) ? parsed->host : address];
+}
+
+Duration PeerMonitor::get_ping_interval() const {
+  return std::clamp(active_count_ * kPingInterval / kPingsPerInterval, kPingInterval,
+                    kMaximumPingInterval);
 }
 
 Duration PeerMonitor::get_median_delay() {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "runtime/runtime.h"
+#include "runtime/signal.h"
 
 namespace evac {
 
@@ -38,6 +39,14 @@ class PeerMonitor {
   /// milliseconds. Otherwise only silence between keepalives counts as a delay.
   void enable_pings() { are_pings_enabled_ = true; }
   bool are_pings_enabled() const { return are_pings_enabled_; }
+  /// Counts a connection that has calls for the lifetime of the result.
+  auto count_active_connection() {
+    ++active_count_;
+    return ScopeExit([this] { --active_count_; });
+  }
+  /// Returns the time for which a connection has calls before each ping. It grows with the active
+  /// connections, whose pings would otherwise add load whenever the servers become slow.
+  Duration get_ping_interval() const;
 
   /// The reference stays valid. Each loopback port counts as a machine.
   Peer& get_peer(const std::string& address);
@@ -48,6 +57,7 @@ class PeerMonitor {
  private:
   std::map<std::string, Peer> peers_;
   bool are_pings_enabled_ = false;
+  int64_t active_count_ = 0;
   Duration median_delay_{};
   TimePoint expiry_time_ = TimePoint::min();
 };

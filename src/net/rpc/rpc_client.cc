@@ -263,16 +263,22 @@ Task<void> RpcClient::measure_delay() {
   const auto is_active = [&] {
     return ping_age_ || is_answer_due_ || has_monitored_call() || delay_ >= kMinimumLateDelay;
   };
-  while (true) {
-    if (!is_active()) co_await request_sent_.wait();
+  for (Duration time_without_ping{};;) {
+    if (!is_active()) {
+      time_without_ping = {};
+      co_await request_sent_.wait();
+    }
     while (!ping_age_ && delay_ < kMinimumLateDelay && get_now() < ping_resumption_time_) {
       co_await sleep_until(ping_resumption_time_);
     }
+    const auto activity = peers_->count_active_connection();
     co_await sleep_for(kPingInterval);
+    time_without_ping += kPingInterval;
     if (ping_age_) {
       *ping_age_ += kPingInterval;
       delay_ = std::max(delay_, *ping_age_);
-    } else if (is_active()) {
+    } else if (is_active() && time_without_ping + kPingInterval > peers_->get_ping_interval()) {
+      time_without_ping = {};
       ping_age_ = Duration(0);
       writer_->add_frame({FrameKind::request, kPingMethod, kPingCallId, {}});
       request_sent_.notify_all();
