@@ -26,3 +26,6 @@ Measured once, on release 0.4 before any change below. Six disks with 69 GB were
 
 A second set of ten machines, on quieter hosts, copied 80 MB/s a server with the same window. The hosts thus matter more than any
 effect of size, so sizes must be compared on the same machines: 100 of them, as ten clusters and as one.
+
+As one cluster, the 100 machines collapsed under the reference load before any flag. Next question: which of three changes prevents that,
+the order of TLS handshakes, a bound on pings, or fewer replacements of late servers?

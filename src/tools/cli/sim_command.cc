@@ -1,10 +1,14 @@
 #include "protocol/storage_messages.h"
+#include "runtime/semaphore.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 
 namespace evac {
 namespace {
+
+/// The TLS handshakes with all shards of a large cluster would exceed the connect timeout.
+constexpr size_t kMaximumConcurrentInjections = 256;
 
 struct SimOptions {
   std::vector<std::string> disk_ids;
@@ -14,8 +18,9 @@ struct SimOptions {
 };
 
 Task<Result<void>> inject_disk_faults(ClusterSession& session, DiskRecord disk,
-                                      FaultInjection faults) {
+                                      FaultInjection faults, Semaphore& turns) {
   if (disk.is_lost()) co_return {};  // A dead disk stays dead, whatever is injected.
+  const Semaphore::Permit turn = co_await turns.acquire();
   const auto response =
       co_await session.call_shard(disk.address, InjectFaultsRequest{disk.id, faults, disk.path});
   if (response) co_return {};
@@ -27,6 +32,7 @@ Task<Result<void>> inject_disk_faults(ClusterSession& session, DiskRecord disk,
 /// Without `disk_ids`, changes every disk.
 Result<void> inject_faults(Invocation& invocation, ClusterSession& session,
                            const SimOptions& options) {
+  Semaphore turns(kMaximumConcurrentInjections);
   std::vector<Task<Result<void>>> injections;
   Json changed_ids = Json::array();
   const std::vector<DiskSummary> disks =
@@ -34,7 +40,7 @@ Result<void> inject_faults(Invocation& invocation, ClusterSession& session,
           ? EVAC_TRY(session.call_controller(ListDisksRequest{.includes_log_devices = true})).disks
           : EVAC_TRY(session.find_disks(options.disk_ids));
   for (const DiskSummary& disk : disks) {
-    injections.push_back(inject_disk_faults(session, disk.record, options.faults));
+    injections.push_back(inject_disk_faults(session, disk.record, options.faults, turns));
     changed_ids.push_back(fmt::format("{}", disk.record.id));
   }
   for (const Result<void>& result : session.get_loop().run(wait_for_all(std::move(injections)))) {
