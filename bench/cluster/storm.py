@@ -12,16 +12,27 @@ import argparse
 import json
 import time
 from pathlib import Path
+from typing import Any
 
 from common import LOST_RACK, append_record, get_cluster, is_flagged
 from harness.cluster import JsonObject
 
 STEPS = ("baseline", "drain", "continue", "repair", "cancel")
 STATUS_KEYS = ("min_copies", "moves_active", "cutovers_total", "leader")
+ATTEMPT_COUNT = 6
+
+
+def query_cluster(*arguments: str) -> Any:
+    """Repeats the command, because overloaded controllers can exceed its timeout."""
+    for _ in range(ATTEMPT_COUNT - 1):
+        result = get_cluster().run(*arguments, "--json", expected_status=None)
+        if result.returncode == 0:
+            return json.loads(result.stdout)
+    return get_cluster().run_json(*arguments)
 
 
 def record_sample(arguments: argparse.Namespace, window: str) -> JsonObject:
-    status, disks = get_cluster().run_json("status"), get_cluster().list_disks()
+    status, disks = query_cluster("status"), query_cluster("disk", "list")
     flagged = [disk for disk in disks if is_flagged(disk["id"], arguments.storm_index)]
     sample = {
         "window": window, "time": time.time(), "disk_count": len(disks),
@@ -59,22 +70,22 @@ def run_steps() -> None:
     add("--storm-index", type=int, default=0, help="which thirtieth of the disks, from 0 to 29")
     add("--sample-interval", type=float, default=1, help="seconds; a sample lists all disks")
     arguments = parser.parse_args()
-    cluster = get_cluster()
-    flagged_ids = [key for key in cluster.list_disk_ids() if is_flagged(key, arguments.storm_index)]
+    disks = query_cluster("disk", "list")
+    flagged_ids = [disk["id"] for disk in disks if is_flagged(disk["id"], arguments.storm_index)]
     commands = {
         "drain": ["drain", *flagged_ids], "cancel": ["undrain", *flagged_ids],
-        "repair": ["fail", *cluster.run("disk", "list", "--ids", "--rack", LOST_RACK).stdout.split()],
+        "repair": ["fail", *(disk["id"] for disk in disks if disk["rack"] == LOST_RACK)],
     }
     for index, (step, seconds) in enumerate(arguments.steps):
         window = f"{step}-{index}"
         sample = record_sample(arguments, window)
         end_time = sample["time"] + seconds
         if step in commands:
-            cluster.run("disk", *commands[step])
+            get_cluster().run("disk", *commands[step])
         while time.time() < end_time and not is_step_complete(step, sample):
             time.sleep(arguments.sample_interval)
             sample = record_sample(arguments, window)
-    (arguments.output_directory / "events.json").write_text(json.dumps(cluster.run_json("events")))
+    (arguments.output_directory / "events.json").write_text(json.dumps(query_cluster("events")))
 
 
 if __name__ == "__main__":

@@ -68,7 +68,7 @@ TEST_F(TlsTest, BacklogOfHandshakesDoesNotDelayANewPeer) {
   std::vector<std::unique_ptr<Stream>> streams;
   const auto upgrade_stream = [&](TlsContext context,
                                   std::unique_ptr<Stream> stream) -> Task<void> {
-    auto upgraded = co_await context.upgrade_client(std::move(stream));
+    auto upgraded = co_await context.upgrade_client(std::move(stream), {});
     if (upgraded) streams.push_back(std::move(*upgraded));
   };
   TaskScope handshakes;
