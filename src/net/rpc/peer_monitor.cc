@@ -11,7 +11,7 @@ constexpr Duration kMedianLifetime = 20ms;
 /// A delay is remembered for one to two periods.
 constexpr Duration kMemoryPeriod = 2s;
 /// A pool sends about this many pings in kPingInterval at most; see journal/scale-out.md.
-constexpr int64_t kPingsPerInterval = 16;
+constexpr int64_t kPingsPerInterval = 20;
 constexpr Duration kMaximumPingInterval = 250ms;
 
 }  // namespace

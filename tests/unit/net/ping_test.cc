@@ -64,8 +64,8 @@ class PingTest : public testing::Test, public Network {
 };
 
 TEST_F(PingTest, RateStopsGrowingWithTheConnectionsThatHaveCalls) {
-  EXPECT_GE(count_pings(16), 16 * 39);
-  EXPECT_LE(count_pings(128), 16 * 45);
+  EXPECT_GE(count_pings(20), 20 * 39);
+  EXPECT_LE(count_pings(128), 20 * 45);
   for (size_t index = 0; index < streams.size(); ++index) {
     EXPECT_FALSE(pool.get_client(fmt::format("server-{}:1", index)).is_late());
   }
