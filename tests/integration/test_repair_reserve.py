@@ -53,7 +53,8 @@ def test_client_stores_nothing_on_a_full_disk(start_cluster, method):
         status = send_request(1, method, block, *RESERVED_VERSION, 2)
     else:
         assert write_block(3, block) == SUCCESS
-        status = send_request(2, method, block, False)
-    # An overwrite needs no space.
-    if status == SUCCESS and write_block(1, block) == SUCCESS:
+        assert send_request(2, method, block, False) == SUCCESS
+        # Only an overwrite needs no space.
+        status = write_block(1, block)
+    if status == SUCCESS:
         raise ReserveFilled(f"disk-1 stored {block=} after it had refused it")
