@@ -38,6 +38,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [A client with a saturated link](client-overload.md)
 - [No overload outlasts its cause](no-overload-outlasts-its-cause.md)
 - [The write log stalled writes for seconds in an outage](outages-with-the-write-log.md)
+- [The stalls of release 0.2](stalls-of-release-0.2.md)
 - [Tied reads](tied-reads.md)
 - [Ranges, read-ahead and the client's limiter](ranges-and-read-ahead.md)
 - [The library's sockets](connection-limit.md)

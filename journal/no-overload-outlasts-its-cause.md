@@ -38,6 +38,9 @@ This is probably also the untraced backlog of the NBD clients below; that was no
 
 ## What remains
 
+With the [write log and its later changes](outages-with-the-write-log.md), the stalls of the first item no longer showed, in one run each on real processes. The pause of all disks had a longest request of 2.3 s,
+and from 30 s after the restart beside a dead server, no request took over 0.2 s.
+
 - **Real processes still miss the targets** (measured, on a host with a load average of 50 to 270 on 32 cores). After the pause, no disk is slow, and the latencies are back
   at their earlier level within 15 s, but that level is a write p99 of 1.7 s. After a restart of 15 s beside a dead server, at 1.15 times the reference load, the library's
   backlog ended in 30 s. That of the NBD clients shrank by only 50 requests a second, with requests of up to 60 s, while the disks were saturated at about 62 requests a second.

@@ -179,7 +179,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 ## Disk engine
 
 - [Six leads from a test of snapshots and the write log](leads-after-snapshots.md)
-- [A bad sector in the journal delays a salvage by 70 s](simulation-18741-bad-sector-delays-salvage.md)
+- [A bad sector in the journal delayed a salvage by 70 s](simulation-18741-bad-sector-delays-salvage.md)
 - [A brief read fault at a start destroyed intact data](engine-4-read-outage-at-start.md)
 - [A damaged acknowledged write reverted silently](journal-11-damaged-write-reverts.md)
 - [A late ring lost its frames to an operation on another extent](write-log-late-replay.md)

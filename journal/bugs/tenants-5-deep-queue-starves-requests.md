@@ -33,3 +33,7 @@ Moves were as frequent, and a disk with write errors stalled writes for 9 s (sim
 
 **Second failed attempt.** A slow attempt lowered the limit in proportion to its latency. Nine runs had a longest stall of 6 to 14 s
 (median 9.6 s) at the same throughput, but three of them had moves. It was not kept. A limit for each disk was not tried.
+
+**Third failed attempt.** In a simulation with a more skewed load, single attempts at the most often written ranges took 13 s. A range read chooses its slots before it queues, and reads each block alone whose slot was reused meanwhile.
+Choosing the slots again after the wait changed the longest read of four runs from 17, 19, 25 and 27 s to 8, 22, 23 and 33 s, and lowered the throughput in three. It was not kept. By reading, overlapping writes are stored block by block, so
+a range takes up to 16 seeks, and hedges repeat them on other replicas.
