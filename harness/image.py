@@ -143,10 +143,18 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
         ]
         cluster.run_json(
             "bench", mode="prefill", scatter=True, quiet=True, volume_count=volume_count,
-            ranges=write_ranges(cluster.directory / f"{name}.json", ranges), queue_depth=32,
+            ranges=write_ranges(cluster.directory / f"{name}.json", ranges),
+            # A deep queue on a few disks makes clients replace them as slow members.
+            queue_depth=2 if name == "flagged" else 16,
             # Large writes bypass the write log, which paces destaging like a real hard disk.
             request_size=STRIPE_UNIT if name == "flagged" else BLOCK_SIZE,
         )
+    moved_count = sum(
+        not flagged_ids.intersection(before["disks"]).issubset(after["disks"])
+        for extents in zip(volumes, list_extents(cluster, shape)) for before, after in zip(*extents)
+    )
+    if moved_count > 0:
+        raise RuntimeError(f"extents left the flagged disks during the fill: {moved_count=}")
 
 
 def copy_directory(source: Path, destination: Path) -> None:

@@ -17,6 +17,7 @@ from pathlib import Path
 import numpy as np
 
 from block_moves import run_block_moves
+from disk_times import format_breakdown
 from harness.bench_cluster import BenchCluster
 from harness.cluster import MIB, JsonObject
 from harness.image import Shape, prepare_image
@@ -65,12 +66,11 @@ def list_misses(result: JsonObject) -> list[str]:
     ]
 
 
-def make_shape(arguments: argparse.Namespace, name: str, binary: Path) -> Shape:
+def make_shape(arguments: argparse.Namespace, name: str) -> Shape:
     shape = Shape(
         arguments.disk_count, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port,
         disks_per_server=arguments.disks_per_server,
         thread_count=min(arguments.disks_per_server, THREADS_PER_SERVER),
-        flash_mib=arguments.flash_mib if binary == arguments.binary else 0,
     )
     if name not in SCENARIOS or not SCENARIOS[name].has_mixed_sizes:
         return shape
@@ -85,7 +85,7 @@ def run_scenarios() -> int:
     binaries = [binary for binary in (arguments.other_binary, arguments.binary) if binary]
     options = RunOptions(
         arguments.baseline_seconds, arguments.drain_timeout, arguments.sample_verification,
-        arguments.binary.resolve(), arguments.read_cache_share,
+        arguments.binary.resolve(), arguments.read_cache_share, arguments.flash_mib,
     )
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     results: list[JsonObject] = []
@@ -97,7 +97,7 @@ def run_scenarios() -> int:
     }
     for name, binary in itertools.product(arguments.scenarios * arguments.repeats, binaries):
         cluster = BenchCluster(binary.resolve(), directory / "run" / "current")
-        shape = make_shape(arguments, name, binary)
+        shape = make_shape(arguments, name)
         if name in SCENARIOS:
             image_directory = prepare_image(cluster, shape, directory / "images")
             result = run_scenario(SCENARIOS[name], cluster, shape, image_directory, options)
@@ -107,7 +107,8 @@ def run_scenarios() -> int:
         misses = list_misses(result) if binary == arguments.binary else []
         results.append({"scenario": name, "binary": str(binary), "misses": misses} | result)
         figures = " ".join(f"{key}={value}" for key, value in result["figures"].items())
-        print(f"{name} on {binary}: {figures}\n  missed: {misses}", flush=True)
+        print(f"{name} on {binary}: {figures}\n  missed: {misses}")
+        print(format_breakdown(result.get("breakdown", {})), flush=True)
         (arguments.output_directory / "results.json").write_text(json.dumps(document, indent=1))
     if plotted := [result for result in results if "series" in result]:
         write_plot(plotted, arguments.output_directory / "results.svg")

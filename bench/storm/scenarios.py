@@ -11,6 +11,7 @@ from harness.bench_cluster import BenchCluster
 from harness.cluster import BLOCK_SIZE, JsonObject
 from harness.image import STRIPE_UNIT, Shape, restore_image, select_flagged_disks
 from harness.request_trace import RequestTrace
+from disk_times import DiskTimes
 from drain import Drain
 from host import measure_host
 
@@ -54,6 +55,8 @@ class RunOptions:
     load_binary: Path
     # The size of all read caches, relative to the data that clients address.
     read_cache_share: float
+    # The size of each server's flash log device; 0 for none.
+    flash_mib: int
 
 
 def make_storm(load_factor: float, targets: Targets, flash_targets: Targets) -> Scenario:
@@ -86,13 +89,24 @@ SCENARIOS = {
 }
 
 
+def configure_servers(cluster: BenchCluster, flash_mib: int) -> None:
+    """Enables the records of DiskTimes, and adds the flash devices, so that one image suffices."""
+    flash = f'\n[[flash]]\npath = "flash.img"\nsize = "{flash_mib}MiB"\n' if flash_mib else ""
+    for path in cluster.path.glob("storage-*/config.toml"):
+        path.write_text(f'log_level = "debug"\n{path.read_text()}{flash}')
+
+
 def run_scenario(
     scenario: Scenario, cluster: BenchCluster, shape: Shape, image_directory: Path,
     options: RunOptions,
 ) -> JsonObject:
     cache_bytes = round(options.read_cache_share * shape.get_addressed_bytes() / shape.disk_count)
-    has_cache = cluster.binary == options.load_binary
-    restore_image(cluster, image_directory, scenario.disk_model, cache_bytes if has_cache else None)
+    is_own_build = cluster.binary == options.load_binary
+    flash_mib = options.flash_mib if is_own_build else 0
+    restore_image(
+        cluster, image_directory, scenario.disk_model, cache_bytes if is_own_build else None
+    )
+    configure_servers(cluster, flash_mib)
     trace_path = cluster.directory / "trace.csv"
     load_generator = BenchCluster(options.load_binary, cluster.directory)
     load_flags: JsonObject = {"prefilled": True, "state": cluster.directory / "state.json"}
@@ -104,6 +118,9 @@ def run_scenario(
     figures: JsonObject = {}
     with cluster.start_processes():
         drain = Drain(shape, select_flagged_disks(cluster, shape)[:scenario.flagged_count])
+        healthy_uuids = {
+            disk["uuid"] for disk in cluster.list_disks() if disk["id"] not in drain.flagged_ids
+        }
         uris = [
             f"--uri={cluster.get_uri(f'bench-{index}', index % GATEWAY_COUNT)}"
             for index in range(shape.get_volume_count())
@@ -134,9 +151,13 @@ def run_scenario(
                 **load_flags,
             )
     trace = RequestTrace(trace_path)
-    flash_limits = scenario.flash_limits if shape.flash_mib else None
+    flash_limits = scenario.flash_limits if flash_mib else None
     minimums, maximums = flash_limits or (scenario.minimums, scenario.maximums)
+    log_paths = list(cluster.path.glob("storage-*/*log"))
+    times = DiskTimes(log_paths, healthy_uuids, drain.times[0], drain.times[-1])
+    has_times = times.activities and drain.is_complete
     return {
+        "breakdown": times.compute_breakdown(drain.total_bytes) if has_times else {},
         "figures": drain.compute_figures(trace, baseline_start_time) | figures,
         "series": drain.compute_series(trace),
         "minimums": minimums,

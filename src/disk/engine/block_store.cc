@@ -1,5 +1,6 @@
 #include "disk/engine/block_store.h"
 
+#include "base/log.h"
 #include "disk/engine/block_reader.h"
 #include "disk/engine/block_writer.h"
 #include "disk/engine/journal_scrubber.h"
@@ -44,6 +45,9 @@ class DiskStore final : public BlockStore {
     }
     if (!scheduler_.is_rotational()) return;
     reader_.get_cache().set_capacity(read_cache_bytes.value_or(compute_read_cache_size(*device_)));
+    if (is_log_enabled(LogLevel::debug)) {
+      time_logger_.spawn(scheduler_.get_time_account().log_totals(layout_.uuid));
+    }
   }
 
   Uuid get_uuid() const override { return layout_.uuid; }
@@ -356,6 +360,7 @@ class DiskStore final : public BlockStore {
   Semaphore journal_scrub_lock_{1};
   /// The opening has read the earlier pages.
   JournalReadBack journal_read_back_{metadata_.get_journal().get_opening_position().sequence};
+  TaskScope time_logger_;
 };
 
 Task<Result<void>> initialize_new_disk(Device& device, Layout& layout) {

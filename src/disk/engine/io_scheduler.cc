@@ -178,9 +178,18 @@ size_t IoStream::get_queue_index() const {
          (priority_ == IoPriority::critical ? 0 : std::to_underlying(priority_));
 }
 
+Activity IoStream::get_activity() const {
+  if (kind_ == IoKind::log) return Activity::log;
+  if (kind_ == IoKind::journal_commit || get_queue_index() == 0) return Activity::destaging;
+  if (priority_ == IoPriority::scrub) return Activity::scrub;
+  if (kind_ == IoKind::read_back) return Activity::read_back;
+  if (kind_ == IoKind::read) return is_copy() ? Activity::copy_read : Activity::client_read;
+  return is_copy() ? Activity::copy_write : Activity::client_write;
+}
+
 Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
                                          Task<Result<void>> transfer) {
-  const IoScheduler::Request request(scheduler_, offset, size);
+  const IoScheduler::Request request(*this, offset, size);
   if (kind_ == IoKind::journal_commit && !end_offset_) {
     scheduler_.uncommitted_arrival_time_ = TimePoint::max();
     scheduler_.commit_start_time_ = request.start_time;
@@ -199,11 +208,24 @@ Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
   co_return result;
 }
 
-IoScheduler::Request::Request(IoScheduler& scheduler, uint64_t offset, uint64_t size)
-    : scheduler_(scheduler), size_(size), is_sequential_(offset == scheduler.head_offset_) {
+IoScheduler::Request::Request(const IoStream& stream, uint64_t offset, uint64_t size)
+    : scheduler_(stream.scheduler_),
+      size_(size),
+      is_sequential_(offset == scheduler_.head_offset_) {
+  const Activity seek = std::exchange(scheduler_.is_head_at_copy_, stream.is_copy())
+                            ? Activity::seek_between_copies
+                            : Activity::seek_to_copy;
+  scheduler_.time_account_.set_activity(stream.is_copy() && !is_sequential_ ? seek
+                                                                            : stream.get_activity());
   scheduler_.requests_.push_back(*this);
   scheduler_.head_offset_ = offset + size;
   scheduler_.is_seek_pending_ = false;
+}
+
+IoScheduler::Request::~Request() {
+  scheduler_.check_for_reset();
+  unlink();
+  scheduler_.record_idle_cause();
 }
 
 void IoScheduler::Request::record_completion() const {
@@ -257,6 +279,13 @@ void IoScheduler::add_commit_waiters(int32_t count) {
 void IoScheduler::check_for_reset() {
   // A reset can empty the cache, although the request is repeated and the next flush succeeds.
   if (get_now() - requests_.front().start_time >= kResetTimeout) ++cache_epoch_;
+}
+
+void IoScheduler::record_idle_cause() {
+  if (!requests_.empty()) return;
+  Activity cause = is_copying() ? Activity::idle_for_peers : Activity::idle_without_copies;
+  if (granted_count_ > 0) cause = Activity::idle_for_processor;
+  time_account_.set_activity(is_log_granted_ ? Activity::idle_as_log_host : cause);
 }
 
 void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, uint64_t size) {
@@ -432,7 +461,7 @@ void IoScheduler::dequeue_stream(IoStream& stream) {
 void IoScheduler::dispatch_streams() {
   while (granted_count_ < device_.get_properties().queue_depth) {
     IoStream* stream = select_stream();
-    if (stream == nullptr) return;
+    if (stream == nullptr) break;
     dequeue_stream(*stream);
     stream->state_ = IoStream::State::granted;
     ++granted_count_;
@@ -443,6 +472,7 @@ void IoScheduler::dispatch_streams() {
     if (stream->is_background()) ++granted_background_count_;
     stream->granted_.notify_all();
   }
+  record_idle_cause();
 }
 
 IoStream* IoScheduler::select_stream() {

@@ -5,6 +5,7 @@
 #include "disk/engine/block_store.h"
 #include "disk/engine/client_queue.h"
 #include "disk/engine/drive_cache.h"
+#include "disk/engine/time_account.h"
 #include "disk/engine/wait_budget.h"
 #include "map/records.h"
 #include "runtime/signal.h"
@@ -64,6 +65,7 @@ class IoStream : public ListHook {
   bool is_background() const { return priority_ != IoPriority::client; }
   bool is_copy() const;
   size_t get_queue_index() const;
+  Activity get_activity() const;
   Task<Result<void>> run_request(uint64_t offset, uint64_t size, Task<Result<void>> transfer);
 
   IoScheduler& scheduler_;
@@ -98,6 +100,7 @@ class IoScheduler {
   bool is_copying() const { return get_now() < copy_activity_end_; }
   double get_client_utilization() const { return budget_.get_utilization(); }
   const DriveCache& get_drive_cache() const { return drive_cache_; }
+  TimeAccount& get_time_account() { return time_account_; }
   /// The end of the last request.
   uint64_t get_head_offset() const { return head_offset_; }
   /// Changes whenever the drive can have lost its cache. A volatile write is durable if the epoch
@@ -151,8 +154,8 @@ class IoScheduler {
   /// A request that the device is executing.
   class Request : public ListHook {
    public:
-    Request(IoScheduler& scheduler, uint64_t offset, uint64_t size);
-    ~Request() { scheduler_.check_for_reset(); }
+    Request(const IoStream& stream, uint64_t offset, uint64_t size);
+    ~Request();
     void record_completion() const;
 
     const TimePoint start_time = get_now();
@@ -167,6 +170,7 @@ class IoScheduler {
   bool is_background_limited() const;
   uint32_t get_chunk_slots(IoPriority priority);
   void check_for_reset();
+  void record_idle_cause();
   void charge_request(const IoStream& stream, TimePoint start_time, uint64_t size);
   Share& get_share(IoPriority priority) {
     return shares_[priority == IoPriority::critical ? 1 : 0];
@@ -233,6 +237,8 @@ class IoScheduler {
   uint64_t head_offset_ = 0;
   /// The granted background stream does not continue at `head_offset_`.
   bool is_seek_pending_ = false;
+  bool is_head_at_copy_ = false;
+  TimeAccount time_account_;
   uint64_t cache_epoch_ = 0;
   Duration service_time_{};
   /// The latest consecutive requests that took kMinimumSlowServiceTime beyond their transfer.
