@@ -8,9 +8,11 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from drain import Drain
 from harness.cluster import JsonObject
 
 RECORD_PATTERN = re.compile(r"^(\S+)Z .* seconds by activity: disk_uuid=(\S+) (.*)$", re.MULTILINE)
+UUID_PATTERN = re.compile(r"serving disk: disk=(\S+) uuid=(\S+)")
 # A transfer of `nearline` or `hdd` has 150 MB/s, and 4 KiB of header for each 64 KiB.
 PAYLOAD_BYTES_PER_SECOND = 150e6 * 64 / 68
 # The source's read, the target's write and its read-back.
@@ -21,19 +23,23 @@ FINISH_TOLERANCE = 0.05
 
 
 class DiskTimes:
-    """The seconds that some disks have spent on each activity since `start_time`."""
+    """The seconds that each healthy disk has spent on each activity since the flags."""
 
-    def __init__(self, log_paths: list[Path], uuids: set[str], start_time: float, end_time: float):
+    def __init__(self, log_paths: list[Path], drain: Drain) -> None:
+        start_time, end_time = drain.times[0], drain.times[-1]
         rows = defaultdict(list)
         self.activities: list[str] = []
         for path in log_paths:
-            for timestamp, uuid, text in RECORD_PATTERN.findall(path.read_text()):
+            log_text = path.read_text()
+            disk_ids = {uuid: disk_id for disk_id, uuid in UUID_PATTERN.findall(log_text)}
+            for timestamp, uuid, text in RECORD_PATTERN.findall(log_text):
                 totals = dict(field.split("=") for field in text.split())
                 self.activities = list(totals)
                 record_time = datetime.fromisoformat(f"{timestamp}+00:00").timestamp()
-                rows[uuid].append([record_time - start_time, *map(float, totals.values())])
+                row = [record_time - start_time, *map(float, totals.values())]
+                rows[disk_ids[uuid]].append(row)
         self.seconds = np.arange(int(end_time - start_time) + 2)
-        tables = [np.array(rows[uuid]).T for uuid in sorted(uuids & rows.keys())]
+        tables = [np.array(rows[key]).T for key in rows if key not in drain.flagged_ids]
         # By disk, activity and second.
         self.totals = np.array([
             [np.interp(self.seconds, table[0], column) for column in table[1:]] for table in tables

@@ -118,9 +118,6 @@ def run_scenario(
     figures: JsonObject = {}
     with cluster.start_processes():
         drain = Drain(shape, select_flagged_disks(cluster, shape)[:scenario.flagged_count])
-        healthy_uuids = {
-            disk["uuid"] for disk in cluster.list_disks() if disk["id"] not in drain.flagged_ids
-        }
         uris = [
             f"--uri={cluster.get_uri(f'bench-{index}', index % GATEWAY_COUNT)}"
             for index in range(shape.get_volume_count())
@@ -153,8 +150,8 @@ def run_scenario(
     trace = RequestTrace(trace_path)
     flash_limits = scenario.flash_limits if flash_mib else None
     minimums, maximums = flash_limits or (scenario.minimums, scenario.maximums)
-    log_paths = list(cluster.path.glob("storage-*/*log"))
-    times = DiskTimes(log_paths, healthy_uuids, drain.times[0], drain.times[-1])
+    log_paths = list(cluster.path.glob("storage-*/process.log"))
+    times = DiskTimes(log_paths, drain)
     has_times = times.activities and drain.is_complete
     return {
         "breakdown": times.compute_breakdown(drain.total_bytes) if has_times else {},

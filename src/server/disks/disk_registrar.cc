@@ -249,7 +249,8 @@ Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision s
                       "the device holds a removed disk, or one that the map does not know; "
                       "overwrite its first and last MiB with zeros to add it again");
   }
-  log_message(LogLevel::info, "serving disk: disk={} path={}", id, disk.registration.path);
+  log_message(LogLevel::info, "serving disk: disk={} uuid={} path={}", id, disk.store->get_uuid(),
+              disk.registration.path);
   attached_paths_.insert(disk.registration.path);
   shard_.directory.add_locations({{id, options_.advertised_address}});
   HostedDisk& hosted = shard_.disks.add_disk(id, std::move(disk.store), start_revision);
