@@ -9,6 +9,7 @@
 #include "protocol/shard_messages.h"
 #include "runtime/key_locks.h"
 #include "server/continuity_record.h"
+#include "server/copy/copy_timer.h"
 #include "server/map_mirror.h"
 #include "server/replica/disk_monitor.h"
 #include "server/replica/replica_trust.h"
@@ -24,6 +25,7 @@ struct SynchronizationJob {
   bool keeps_reserve = false;
   uint32_t copied_block_count = 0;
   uint32_t read_back_block_count = 0;
+  CopyTimer timer;
   /// The runs whose copies were corrupt when they were read back.
   uint32_t failed_read_back_count = 0;
   /// As in SynchronizeRequest::Response.

@@ -35,7 +35,9 @@ Task<Result<void>> BlockCopier::copy_blocks(DiskId source, std::vector<VersionAd
     }
     result = co_await copy_batch(source, remaining);
   }
+  job_.timer.enter_stage(CopyStage::writes);
   co_await writes_.join();
+  job_.timer.enter_stage(CopyStage::tables);
   co_return write_status_ ? result : write_status_;
 }
 
@@ -78,6 +80,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source,
                       error.message);
   };
   if (std::exchange(is_yielding_, false)) {
+    job_.timer.enter_stage(CopyStage::yielding);
     co_await shard_.copy_target.wait_for_more_urgent_pulls(job_.priority,
                                                            get_now() + kMaximumYieldTime);
   }
@@ -85,6 +88,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source,
   BufferBudget::Lease lease;
   TaskScope lease_expiry;
   if (is_backlogged_) {
+    job_.timer.enter_stage(CopyStage::buffers);
     const TimePoint deadline = get_now() + kBufferHoldTimeout;
     lease =
         co_await buffers.acquire_lease(job_.priority, std::min(addresses.size(), batch_blocks_));
@@ -106,6 +110,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source,
     request.indices.push_back(index);
     request.limits.push_back(limit);
   }
+  job_.timer.enter_stage(CopyStage::source);
   const Result<size_t> staged_count = co_await batch.stage_blocks(std::move(request));
   if (!staged_count) co_return blame_source(staged_count.error());
   // The blocks that the source has reclaimed since its table are then not missed.
@@ -116,6 +121,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source,
   const bool is_rotational = disk_.store->get_device().get_properties().is_rotational;
   while (batch.get_remaining_count() > 0) {
     if (!lease) {
+      job_.timer.enter_stage(CopyStage::buffers);
       lease = co_await buffers.acquire_lease(job_.priority, batch.get_remaining_count(),
                                              get_now() + kBufferHoldTimeout);
       is_backlogged_ = !lease;
@@ -123,6 +129,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source,
     }
     EVAC_CO_TRY(check_continuation());
     disk_.last_copy_time = get_now();
+    job_.timer.enter_stage(CopyStage::transfer);
     const TimePoint start_time = get_now();
     const auto pull = shard_.copy_target.count_pull(job_.priority);
     Result<std::vector<Block>> blocks = co_await batch.pull_blocks(

@@ -31,6 +31,7 @@ Task<Result<void>> Synchronization::run() {
   HostedDisk& disk = context_.disk;
   Replica& replica = context_.replica;
   const bool is_moving = context_.observed.entry.is_moving();
+  context_.job.timer.enter_stage(CopyStage::tables);
   // A new member also has the writes of clients, and the copies of an earlier process.
   if (is_moving && replica.unread_blocks.empty()) {
     replica.unread_blocks.assign(context_.get_extent_blocks(), context_.is_new_member());
@@ -166,6 +167,7 @@ Task<Result<void>> Synchronization::verify_copies() {
   }
   uint32_t corrupt_count = 0;
   if (needs_read_back(context_)) {
+    context_.job.timer.enter_stage(CopyStage::read_back);
     corrupt_count = EVAC_CO_TRY(co_await read_back_blocks(context_.disk, context_.replica, copier_,
                                                           context_.job, lost_records));
   }

@@ -1,5 +1,6 @@
 #include "server/copy/synchronizer.h"
 
+#include "base/log.h"
 #include "server/copy/synchronization.h"
 
 namespace evac {
@@ -7,6 +8,17 @@ namespace {
 
 /// After this many, the controller chooses another disk.
 constexpr uint32_t kMaximumFailedReadBacks = 3;
+
+void log_copy_stages(DiskId disk, ExtentId extent, const SynchronizationJob& job) {
+  const CopyTimer& timer = job.timer;
+  log_message(LogLevel::debug,
+              "seconds of a copy: disk={} extent={} block_count={} tables={:.2f} yielding={:.2f} "
+              "source={:.2f} buffers={:.2f} transfer={:.2f} writes={:.2f} read_back={:.2f}",
+              disk, extent, job.copied_block_count, timer.get_seconds(CopyStage::tables),
+              timer.get_seconds(CopyStage::yielding), timer.get_seconds(CopyStage::source),
+              timer.get_seconds(CopyStage::buffers), timer.get_seconds(CopyStage::transfer),
+              timer.get_seconds(CopyStage::writes), timer.get_seconds(CopyStage::read_back));
+}
 
 Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job) {
   for (bool waits_for_stragglers = false; !job.result;) {
@@ -30,6 +42,7 @@ Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, Synchr
     if (!is_repeated) job.result = std::move(result);
   }
   replica.has_write_error = !*job.result && job.result->error().code == ErrorCode::io_error;
+  if (job.copied_block_count > 0) log_copy_stages(disk.id, replica.extent, job);
   job.ended.notify_all();
 }
 
