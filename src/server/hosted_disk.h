@@ -10,6 +10,7 @@
 #include "runtime/key_locks.h"
 #include "server/continuity_record.h"
 #include "server/copy/copy_timer.h"
+#include "server/copy/early_read_back.h"
 #include "server/map_mirror.h"
 #include "server/replica/disk_monitor.h"
 #include "server/replica/replica_trust.h"
@@ -25,6 +26,7 @@ struct SynchronizationJob {
   bool keeps_reserve = false;
   uint32_t copied_block_count = 0;
   uint32_t read_back_block_count = 0;
+  EarlyReadBack early_read_back;
   CopyTimer timer;
   /// The runs whose copies were corrupt when they were read back.
   uint32_t failed_read_back_count = 0;

@@ -74,7 +74,8 @@ void MoveLedger::Reservation::record_progress(uint64_t copied_bytes, uint64_t re
     const uint64_t done_count = done_bytes * kStepCount / std::max<uint64_t>(size_bytes_, 1);
     return static_cast<double>(kStepCount - std::min(done_count, kStepCount)) / kStepCount;
   };
-  const double uncopied_share = read_back_bytes > 0 ? 0 : get_remaining_share(copied_bytes);
+  // A resumed copy reports only its own part, but reads everything back.
+  const double uncopied_share = get_remaining_share(std::max(copied_bytes, read_back_bytes));
   set_work(uncopied_share, uncopied_share + get_remaining_share(read_back_bytes));
 }
 

@@ -19,12 +19,15 @@ constexpr int kSlowSourceFactor = 3;
 /// needs double with every this many of them.
 constexpr size_t kTargetsPerBackoffStep = 3;
 
+/// In extents. A change of the source interrupts the copy, so it must even out this much work.
+constexpr double kMinimumSourceChangeGain = 0.125;
+
 bool keeps_reserve(MoveKind kind) { return is_planned(kind) || kind == MoveKind::early_repair; }
 
 /// Returns the least busy healthy member, or else the least busy of the fastest readable ones.
-/// `present_source` has the copy already, and wins a tie.
+/// `present_source` has the copy already, with `source_work` left, and wins a tie.
 DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry, Urgency urgency,
-                     DiskId present_source) {
+                     DiskId present_source, double source_work) {
   const auto get_service_time = [&](DiskId id) {
     const FleetDisk& disk = fleet.get_disk(id);
     return fleet.is_readable(disk)
@@ -38,8 +41,10 @@ DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& ent
     const bool is_much_slower = get_service_time(id) >= kSlowSourceFactor * lowest_time;
     // A critical repair has only unsafe sources, and needs the one that is soonest done.
     const bool is_spared = disk.record.is_flagged() && urgency.priority != IoPriority::critical;
-    // The present source's work includes this copy, and a change interrupts the copy.
-    const double load = fleet.get_ledger().get_remaining_work(id) + (id == present_source ? 0 : 1);
+    // The present source's work includes this copy.
+    const double load =
+        fleet.get_ledger().get_remaining_work(id) +
+        (id == present_source ? 0 : std::min(source_work + kMinimumSourceChangeGain, 1.0));
     return std::tuple(!fleet.is_writable(disk), is_much_slower, is_spared, load,
                       id != present_source, mix_bits(hash_value(extent) + std::to_underlying(id)));
   });
@@ -266,7 +271,7 @@ void ExtentMove::reserve_disks() {
   Fleet& fleet = controller_.fleet;
   for (const DiskId disk : *target_) {
     if (contains_disk(observed_.entry.current, disk)) continue;
-    const DiskId source = select_source(fleet, extent_, observed_.entry, urgency_, DiskId::none);
+    const DiskId source = select_source(fleet, extent_, observed_.entry, urgency_, DiskId::none, 1);
     copies_.emplace_back(fleet.get_ledger(), source, disk, *size_bytes_);
   }
 }
@@ -393,8 +398,8 @@ Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
   while (true) {
     // The last copies of a drain would otherwise share a few sources while the others are idle.
     if (copy != copies_.end() && copy->get_source_work() > 0) {
-      copy->change_source(
-          select_source(controller_.fleet, extent_, observed_.entry, urgency_, copy->get_source()));
+      copy->change_source(select_source(controller_.fleet, extent_, observed_.entry, urgency_,
+                                        copy->get_source(), copy->get_source_work()));
       request.preferred_source = copy->get_source();
     }
     const auto response =

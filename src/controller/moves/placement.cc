@@ -17,6 +17,8 @@ constexpr size_t kNewExtentSampleSize = 5;
 constexpr uint64_t kMovingBytesPerDisk = 16 * kMiB;
 constexpr uint64_t kMinimumMovesPerDisk = 4;
 constexpr uint64_t kMaximumMovesPerDisk = 32;
+/// Targets whose remaining work is within one step count as equally busy.
+constexpr double kWorkStepsPerExtent = 8;
 
 ReplicaSet make_replica_set(const DiskList& disks) {
   ReplicaSet set;
@@ -255,7 +257,8 @@ DiskId Placement::select_cheapest(std::span<const DiskId> candidates, const Sear
     const double weight = get_capacity(disk) * (fill_levels[index] < mean_fill_level ? 2 : 1);
     std::pair<uint32_t, uint32_t> load;
     if (search.new_extent == nullptr) {
-      load.first = static_cast<uint32_t>(std::ceil(fleet_.get_ledger().get_remaining_work(disk)));
+      load.first = static_cast<uint32_t>(
+          std::ceil(kWorkStepsPerExtent * fleet_.get_ledger().get_remaining_work(disk)));
     } else if (search.new_extent->spread != nullptr) {
       load = search.new_extent->spread->count_excess(disk);
     }

@@ -39,6 +39,8 @@ class BlockIo {
   /// True if the drive's cache can hold one of the blocks from a write before `mark`.
   virtual bool has_cached_block(ExtentId extent, std::span<const VersionAddress> addresses,
                                 ReadBackMark mark) const = 0;
+  /// True if the version at `address` is in its slot, and the drive's cache cannot hold its write.
+  virtual bool is_on_medium(ExtentId extent, VersionAddress address) const = 0;
   /// Reads other slots until the drive's cache holds no write from before `mark`.
   virtual Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) = 0;
   /// Like read_blocks, but reads only slots, keeps no data, and returns which are intact.

@@ -135,6 +135,11 @@ class DiskStore final : public BlockStore {
       return reader_.is_cached({{extent, address.index}, address.limit}, mark.cache_position);
     });
   }
+  bool is_on_medium(ExtentId extent, VersionAddress address) const override {
+    const VersionKey key{{extent, address.index}, address.limit};
+    return get_catalog().find_frame_at(key) == nullptr &&
+           !reader_.is_cached(key, scheduler_.get_drive_cache().get_position());
+  }
   Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) override {
     return reader_.evict_drive_cache(mark.cache_position, priority);
   }

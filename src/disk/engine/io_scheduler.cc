@@ -215,8 +215,8 @@ IoScheduler::Request::Request(const IoStream& stream, uint64_t offset, uint64_t 
   const Activity seek = std::exchange(scheduler_.is_head_at_copy_, stream.is_copy())
                             ? Activity::seek_between_copies
                             : Activity::seek_to_copy;
-  scheduler_.time_account_.set_activity(stream.is_copy() && !is_sequential_ ? seek
-                                                                            : stream.get_activity());
+  scheduler_.time_account_.set_activity(
+      stream.is_copy() && !is_sequential_ ? seek : stream.get_activity());
   scheduler_.requests_.push_back(*this);
   scheduler_.head_offset_ = offset + size;
   scheduler_.is_seek_pending_ = false;

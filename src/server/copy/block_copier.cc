@@ -37,7 +37,17 @@ Task<Result<void>> BlockCopier::copy_blocks(DiskId source, std::vector<VersionAd
   }
   job_.timer.enter_stage(CopyStage::writes);
   co_await writes_.join();
+  job_.timer.enter_stage(CopyStage::read_back);
+  // The caller would take a damaged copy for a block that `source` cannot read. After a change of
+  // the source, it compares the tables again, and the passes can continue.
+  const bool is_intact = (!result && result.error().code == ErrorCode::retry) ||
+                         co_await job_.early_read_back.finish_passes();
   job_.timer.enter_stage(CopyStage::tables);
+  if (!is_intact) {
+    ++job_.failed_read_back_count;
+    co_return make_error(ErrorCode::io_error, "{} has not stored a block of extent={} intact",
+                         disk_.id, extent_);
+  }
   co_return write_status_ ? result : write_status_;
 }
 
@@ -158,12 +168,23 @@ void BlockCopier::adjust_batch_size(size_t pulled_count, Duration pull_time) {
 
 Task<void> BlockCopier::write_part(std::vector<Block> blocks, BufferBudget::Lease lease) {
   const size_t block_count = blocks.size();
+  std::vector<BlockInfo> records;
+  // A repair gives all disk time to the missing copy first.
+  if (is_planned() && is_new_member() && job_.failed_read_back_count == 0) {
+    for (const Block& block : blocks) {
+      if (!block.data.empty()) records.push_back(describe_block(block));
+    }
+  }
   Result<void> result = co_await disk_.store->write_blocks(
       extent_, std::move(blocks), job_.priority, get_space_class(), [&] { lease.reset(); });
   disk_.last_copy_time = get_now();
   if (result) {
     job_.copied_block_count += block_count;
     disk_.copied_block_count += block_count;
+    if (records.empty()) co_return;
+    job_.early_read_back.add_records(records);
+    job_.task.spawn(
+        job_.early_read_back.read_passes(*disk_.store, extent_, job_.priority, disk_.maintenance));
   } else if (write_status_) {
     write_status_ = std::move(result);
   }

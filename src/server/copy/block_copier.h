@@ -16,7 +16,8 @@ class BlockCopier {
 
   /// Fetches `addresses` in order and stores them durably, except those that `source` cannot read.
   /// Fails with ErrorCode::retry if the job is paused, has no waiter or prefers another source, and
-  /// with ErrorCode::unavailable if `source` fails.
+  /// with ErrorCode::unavailable if `source` fails. A planned move also runs its EarlyReadBack,
+  /// whose failure is ErrorCode::io_error.
   Task<Result<void>> copy_blocks(DiskId source, std::vector<VersionAddress> addresses);
   Task<Result<void>> store_blocks(std::vector<Block> blocks);
   /// Fails if the job is paused, has no waiter or could not write.

@@ -4,12 +4,6 @@
 #include "runtime/shielded_task.h"
 
 namespace evac {
-namespace {
-
-/// A pass keeps no data, so it can be long: 64 MiB take a hard disk 40 times the seek to them.
-constexpr size_t kReadBackPassBlocks = 1024;
-
-}  // namespace
 
 Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                              const ObservedEntry& observed) {
@@ -46,7 +40,8 @@ Task<Result<uint32_t>> read_back_blocks(HostedDisk& disk, Replica& replica,
   std::vector<uint16_t> unread_counts(unread_blocks.size());
   for (const BlockInfo& record : store.get_record_table(replica.extent, 0, unread_blocks.size())) {
     if (record.state == BlockState::zero || !unread_blocks[record.index] ||
-        lost_records.contains({record.index, record.layer})) {
+        lost_records.contains({record.index, record.layer}) ||
+        job.early_read_back.is_verified(record)) {
       continue;
     }
     addresses.push_back({record.index, record.layer});

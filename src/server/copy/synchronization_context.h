@@ -29,6 +29,7 @@ struct SynchronizationContext {
   /// Sets whether the block at `index` must be read back before the cutover, if there is one.
   void set_unread(uint32_t index, bool is_unread) const {
     if (observed.entry.is_moving()) replica.unread_blocks[index] = is_unread;
+    job.early_read_back.discard_verification(index);
   }
 
   ShardState& shard;

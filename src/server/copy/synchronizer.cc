@@ -43,6 +43,7 @@ Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, Synchr
   }
   replica.has_write_error = !*job.result && job.result->error().code == ErrorCode::io_error;
   if (job.copied_block_count > 0) log_copy_stages(disk.id, replica.extent, job);
+  job.early_read_back.clear_queue();
   job.ended.notify_all();
 }
 
@@ -81,8 +82,10 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
                             job->result->error().code == ErrorCode::retry && replica->job &&
                             replica->job != job;
   if (!job->result || is_preempted) {
-    co_return SynchronizationProgress{.copied_block_count = job->copied_block_count,
-                                      .read_back_block_count = job->read_back_block_count};
+    co_return SynchronizationProgress{
+        .copied_block_count = job->copied_block_count,
+        .read_back_block_count =
+            job->read_back_block_count + job->early_read_back.get_read_count()};
   }
   if (replica->job == job) replica->job.reset();
   EVAC_CO_TRY(*job->result);

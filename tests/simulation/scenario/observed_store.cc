@@ -103,6 +103,9 @@ class ObservedStore final : public BlockStore {
                         ReadBackMark mark) const override {
     return inner_->has_cached_block(extent, addresses, mark);
   }
+  bool is_on_medium(ExtentId extent, VersionAddress address) const override {
+    return inner_->is_on_medium(extent, address);
+  }
   Task<void> evict_drive_cache(ReadBackMark mark, IoPriority priority) override {
     return inner_->evict_drive_cache(mark, priority);
   }

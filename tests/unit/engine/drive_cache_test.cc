@@ -46,6 +46,8 @@ TEST_F(DriveCacheTest, LargeCopyEvictsItself) {
   const ReadBackMark mark = copy_blocks(kExtentBlocks);
   EXPECT_FALSE(is_cached(0, mark));
   EXPECT_TRUE(is_cached(kExtentBlocks - 1, mark));
+  EXPECT_TRUE(store->is_on_medium(make_extent(0), {0}));
+  EXPECT_FALSE(store->is_on_medium(make_extent(0), {kExtentBlocks - 1}));
   std::vector<VersionAddress> addresses;
   addresses.reserve(kExtentBlocks / 2);
   for (uint32_t index = 0; index < kExtentBlocks / 2; ++index) addresses.push_back({index});

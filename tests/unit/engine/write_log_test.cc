@@ -645,6 +645,29 @@ TEST(HardDiskLogTest, RotatesOverEligibleDisksOnly) {
   }
 }
 
+TEST(HardDiskLogTest, DiskThatCopiesIsAHostOnlyBriefly) {
+  LoggedServer server(5, /*has_flash=*/false);
+  server.restart();
+  BlockStore& source = *server.disks[0].store;
+  ASSERT_TRUE(server.runtime.run(source.write_blocks(make_extent(1), make_data_blocks(0, 4, 1),
+                                                     IoPriority::client, SpaceClass::client)));
+  const auto copy_blocks = [&]() -> Task<void> {
+    for (;; co_await sleep_for(1s)) {
+      co_await source.read_blocks(make_extent(1), {0, 1, 2, 3}, IoPriority::evacuation);
+    }
+  };
+  TaskScope copy;
+  copy.spawn(copy_blocks());
+  for (uint64_t counter = 1; counter < 600; ++counter) {
+    ASSERT_TRUE(server.write(4, make_data_block(0, counter)));
+    server.runtime.run_for(200ms);
+  }
+  for (size_t index = 1; index < 5; ++index) {
+    EXPECT_LT(3 * server.get_statistics(0).ring_written_bytes,
+              2 * server.get_statistics(index).ring_written_bytes);
+  }
+}
+
 TEST(HardDiskLogTest, DeepQueueOnSmallRingsOnlyWaits) {
   constexpr uint32_t kExtentCount = 48;
   LoggedServer server(2, /*has_flash=*/false, /*seed=*/1, /*disk_size=*/kGiB);

@@ -13,6 +13,8 @@ bool is_usable_hard_disk(const std::shared_ptr<store::RingHandle>& ring) {
   return ring && !ring->is_flash && ring->is_usable();
 }
 
+bool is_copying_host(const std::shared_ptr<store::RingHandle>& ring) { return ring->is_copying; }
+
 }  // namespace
 
 void store::RingHandle::post_function(std::move_only_function<void(LogRing&)> function) {
@@ -98,7 +100,8 @@ void WriteLog::update_hosts() {
   if (incoming_host_ && get_now() >= replacement_time_) {
     hosts_[replaced_index_++ % hosts_.size()] = std::exchange(incoming_host_, nullptr);
     replacement_time_ = get_now() + options_.host_replacement_interval;
-  } else if (!incoming_host_ && get_now() + options_.binding_lead_time >= replacement_time_) {
+  } else if (!incoming_host_ && (get_now() + options_.binding_lead_time >= replacement_time_ ||
+                                 std::ranges::any_of(hosts_, is_copying_host))) {
     incoming_host_ = take_next_host();
     replacement_time_ = get_now() + options_.binding_lead_time;
   }

@@ -21,6 +21,7 @@ struct WriteLogOptions {
   Duration turn_time = 1s;
   /// Of a host whose own clients are overdue.
   Duration shortened_turn_time = 150ms;
+  /// A host that has copies is replaced after `binding_lead_time`, or it would end a drain late.
   Duration host_replacement_interval = 15s;
   /// The disks get this long to bind to a new host before its first turn.
   Duration binding_lead_time = 4s;
@@ -84,6 +85,8 @@ struct RingHandle : std::enable_shared_from_this<RingHandle> {
   std::atomic<bool> is_scanned = false;
   std::atomic<bool> is_available = false;
   std::atomic<bool> is_eligible = true;
+  /// The host has copies, which its turns delay.
+  std::atomic<bool> is_copying = false;
   /// Its disks should destage now.
   std::atomic<bool> is_filling = false;
   /// Further frames wait for that.
