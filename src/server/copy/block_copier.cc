@@ -17,6 +17,8 @@ constexpr Duration kMaximumPullTime = 2 * kPullTime;
 constexpr Duration kMaximumYieldTime = 15 * kPullTime;
 /// The longest time for which a copy holds the buffers of one disk while it waits for the other.
 constexpr Duration kBufferHoldTimeout = 5s;
+/// A further batch costs such a copy less than 1% of its disk time.
+constexpr size_t kLargeCopyBlocks = 2048;
 
 Task<void> expire_lease(BufferBudget::Lease& lease) {
   co_await sleep_for(kBufferHoldTimeout);
@@ -94,14 +96,18 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source,
     co_await shard_.copy_target.wait_for_more_urgent_pulls(job_.priority,
                                                            get_now() + kMaximumYieldTime);
   }
+  // The writes of clients to a new member are direct until its first batch is durable.
+  const bool is_first_of_many =
+      job_.copied_block_count == 0 && writes_.is_empty() && addresses.size() > kLargeCopyBlocks;
+  const std::span requested = addresses.first(std::min(
+      addresses.size(), is_first_of_many ? CopyTarget::kMinimumBatchBlocks : batch_blocks_));
   BufferBudget& buffers = shard_.copy_target.get_buffers(disk_.id);
   BufferBudget::Lease lease;
   TaskScope lease_expiry;
   if (is_backlogged_) {
     job_.timer.enter_stage(CopyStage::buffers);
     const TimePoint deadline = get_now() + kBufferHoldTimeout;
-    lease =
-        co_await buffers.acquire_lease(job_.priority, std::min(addresses.size(), batch_blocks_));
+    lease = co_await buffers.acquire_lease(job_.priority, requested.size());
     is_backlogged_ = get_now() >= deadline;
     lease_expiry.spawn(expire_lease(lease));
   }
@@ -109,7 +115,6 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source,
   // The source has sent its table, so its location is known.
   const RpcClient* route = shard_.directory.find_connection(source);
   EVAC_CHECK(route != nullptr);
-  const std::span requested = addresses.first(std::min(addresses.size(), batch_blocks_));
   RemoteBatch batch(shard_.copy_target.get_link(route->get_address(), shard_.view.get_cluster().id,
                                                 shard_.copy_source.get_probe_clock()));
   FetchBlocksRequest request{
