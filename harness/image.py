@@ -146,7 +146,6 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
             ranges=write_ranges(cluster.directory / f"{name}.json", ranges),
             # A deep queue on a few disks makes clients replace them as slow members.
             queue_depth=2 if name == "flagged" else 16,
-            # Large writes bypass the write log, which paces destaging like a real hard disk.
             request_size=STRIPE_UNIT if name == "flagged" else BLOCK_SIZE,
         )
     moved_count = sum(
@@ -176,7 +175,9 @@ def prepare_image(cluster: BenchCluster, shape: Shape, parent_directory: Path) -
     with cluster.start_processes(
         servers=shape.get_server_count(), disks_per_server=shape.disks_per_server,
         threads=shape.thread_count, racks=min(shape.get_server_count(), RACK_COUNT),
-        disk_model="nearline", compact_disks=True, disk_size=f"{disk_mib}MiB",
+        # A hard disk would spill the rewrites of the fill, as in an overload. Without a model they
+        # go to their extents' zones, like those of an ordinary load.
+        disk_model="none", compact_disks=True, disk_size=f"{disk_mib}MiB",
         extent_size=f"{shape.extent_size // 1024}KiB", grace_period="10m",
         base_port=shape.base_port, **flash_flags,
     ):
