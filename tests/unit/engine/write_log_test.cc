@@ -645,27 +645,31 @@ TEST(HardDiskLogTest, RotatesOverEligibleDisksOnly) {
   }
 }
 
-TEST(HardDiskLogTest, DiskThatCopiesIsAHostOnlyBriefly) {
+/// Returns the bytes that the ring of one of five disks takes while it reads at `priority`.
+uint64_t measure_hosted_bytes(IoPriority priority) {
   LoggedServer server(5, /*has_flash=*/false);
   server.restart();
   BlockStore& source = *server.disks[0].store;
-  ASSERT_TRUE(server.runtime.run(source.write_blocks(make_extent(1), make_data_blocks(0, 4, 1),
+  EXPECT_TRUE(server.runtime.run(source.write_blocks(make_extent(1), make_data_blocks(0, 4, 1),
                                                      IoPriority::client, SpaceClass::client)));
-  const auto copy_blocks = [&]() -> Task<void> {
+  const auto read_repeatedly = [&]() -> Task<void> {
     for (;; co_await sleep_for(1s)) {
-      co_await source.read_blocks(make_extent(1), {0, 1, 2, 3}, IoPriority::evacuation);
+      co_await source.read_blocks(make_extent(1), {0, 1, 2, 3}, priority);
     }
   };
-  TaskScope copy;
-  copy.spawn(copy_blocks());
-  for (uint64_t counter = 1; counter < 600; ++counter) {
-    ASSERT_TRUE(server.write(4, make_data_block(0, counter)));
+  TaskScope reads;
+  reads.spawn(read_repeatedly());
+  const uint64_t first_bytes = server.get_statistics(0).ring_written_bytes;
+  for (uint64_t counter = 1; counter < 2000; ++counter) {
+    EXPECT_TRUE(server.write(4, make_data_block(0, counter)));
     server.runtime.run_for(200ms);
   }
-  for (size_t index = 1; index < 5; ++index) {
-    EXPECT_LT(3 * server.get_statistics(0).ring_written_bytes,
-              2 * server.get_statistics(index).ring_written_bytes);
-  }
+  return server.get_statistics(0).ring_written_bytes - first_bytes;
+}
+
+TEST(HardDiskLogTest, DiskThatCopiesIsAHostOnlyBriefly) {
+  EXPECT_LT(measure_hosted_bytes(IoPriority::evacuation),
+            measure_hosted_bytes(IoPriority::scrub) * 2 / 3);
 }
 
 TEST(HardDiskLogTest, DeepQueueOnSmallRingsOnlyWaits) {
