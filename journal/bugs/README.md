@@ -254,6 +254,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [The outage of a source excluded a healthy target for 60 s](simulation-4319-source-outage-excludes-target.md)
 - [The repair of last copies deadlocked](evacuation-11-shared-scan-deadlock.md)
 - [Two hung copies stall an extent](journal-17-two-hung-copies.md)
+- [Copies stood still for a minute after a pause](seed-1780011105-copies-idle-after-pause.md)
 
 ## Capacity
 

@@ -19,6 +19,8 @@ constexpr double kDecreaseGain = 0.3;
 constexpr int kMeanSampleCount = 4;
 /// Keeps a copy going on a link that others have filled.
 constexpr double kMinimumSize = 2 * kKiB;
+/// Between the chunks of a smaller window. A round trip can span a pause or a partition.
+constexpr Duration kMaximumIdleTime = 1s;
 /// The default limit of a socket's send buffer; more would only wait in the source's process.
 constexpr double kMaximumSize = 4 * kMiB;
 /// Several chunks in flight keep the link busy while the next one is requested.
@@ -140,7 +142,8 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Delay
   }
   size_ = std::clamp(size_, kMinimumSize, kMaximumSize);
   if (const double idle_share = static_cast<double>(chunk_size) / size_ - 1; idle_share > 0) {
-    next_grant_time_ = get_now() + from_seconds(to_seconds(round_trip) * idle_share);
+    const Duration idle_time = from_seconds(to_seconds(round_trip) * idle_share);
+    next_grant_time_ = get_now() + std::min(idle_time, kMaximumIdleTime);
   }
 }
 

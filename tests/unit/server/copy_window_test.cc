@@ -122,5 +122,14 @@ TEST_F(CopyWindowTest, RecoversFromLongerRoute) {
   EXPECT_GT(rates[IoPriority::evacuation], 0.9 * link_rate);
 }
 
+TEST_F(CopyWindowTest, ResumesSoonAfterAChunkHasSpannedAPause) {
+  link_rate = 1e6;
+  start_connections(1, IoPriority::repair);
+  runtime.run_for(500ms);
+  idle_time += 20s;
+  measure_second(25s);
+  EXPECT_GT(rates[IoPriority::repair], 0.05 * link_rate);
+}
+
 }  // namespace
 }  // namespace evac::copy_window_test
