@@ -32,7 +32,7 @@ namespace evac {
 namespace {
 
 /// One such thread of a controller answers about 50,000 lookups a second.
-constexpr size_t kMaximumConnectionThreads = 8;
+constexpr size_t kMaximumConnectionThreads = 4;
 
 struct RunOptions {
   std::string path;
