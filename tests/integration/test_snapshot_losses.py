@@ -12,6 +12,37 @@ from test_mirroring import SMALL_CLUSTER, wait_for_pull
 from volume_data import assert_contents, create_filled_volume
 
 
+class SnapshotChanged(AssertionError):
+    pass
+
+
+def restart_without_journals(cluster, disks):
+    """Kills all storage servers, and starts only those of `disks`."""
+    cluster.kill_processes(*cluster.list_process_names("storage"))
+    for disk in disks:
+        with open(disk["path"], "r+b") as disk_file:
+            os.pwrite(disk_file.fileno(), os.urandom(2 * MIB), 8 * KIB)
+    for disk in disks:
+        cluster.start_process(disk["server"])
+
+
+def accept_salvage(cluster, disk):
+    command = ["disk", "accept-salvage", disk["id"]]
+    wait_until(lambda: cluster.run(*command, expected_status=None).returncode == 0, "a salvage")
+
+
+def salvage_two_members(cluster):
+    """Returns the contents of a trimmed volume, the two salvaged disks, and the offline one."""
+    contents = create_filled_volume(cluster, "scans", MIB)
+    contents = change_volume(cluster, "scans", contents, [], (0,))
+    *salvaged, absent = cluster.list_disks()
+    restart_without_journals(cluster, salvaged)
+    cluster.wait_for_disk_state(absent["id"], "offline")
+    wait_until(lambda: str(cluster.get_status()["checks"]).count("'salvaged_disk'") == 2,
+               "two salvaged disks")
+    return contents, salvaged, absent
+
+
 def test_secondary_that_has_lost_an_extent_is_promoted_only_after_another_pull(start_cluster):
     first, second = start_cluster(**SMALL_CLUSTER), start_cluster(disks_per_server=1)
     contents = create_filled_volume(first, "scans", MIB)
@@ -38,15 +69,9 @@ def test_salvage_of_all_members_damages_the_earlier_snapshots(start_cluster):
     cluster.run("snapshot", "create", "scans/filled")
     change_volume(cluster, "scans", contents, [], (0,))
     cluster.run("snapshot", "create", "scans/trimmed")
-    disks, names = cluster.list_disks(), cluster.list_process_names("storage")
-    cluster.kill_processes(*names)
-    for disk in disks:
-        with open(disk["path"], "r+b") as disk_file:
-            os.pwrite(disk_file.fileno(), os.urandom(2 * MIB), 8 * KIB)
-    for name in names:
-        cluster.start_process(name)
-    command = ["disk", "accept-salvage", disks[0]["id"]]
-    wait_until(lambda: cluster.run(*command, expected_status=None).returncode == 0, "a salvage")
+    disks = cluster.list_disks()
+    restart_without_journals(cluster, disks)
+    accept_salvage(cluster, disks[0])
     assert [row["state"] for row in cluster.run_json("snapshot", "list")] == ["damaged"] * 2
     with pytest.raises(nbd.Error, match="Input/output error"):
         connect_snapshot(cluster, "scans/trimmed").pread(BLOCK_SIZE, 0)
@@ -54,3 +79,30 @@ def test_salvage_of_all_members_damages_the_earlier_snapshots(start_cluster):
     assert head[BLOCK_SIZE:] == contents[BLOCK_SIZE:]
     cluster.run("snapshot", "create", "scans/salvaged")
     assert_contents(connect_snapshot(cluster, "scans/salvaged"), head)
+
+
+def test_salvage_is_not_accepted_while_an_intact_member_is_offline(start_cluster):
+    cluster = start_cluster(disks_per_server=1, servers=3, racks=3)
+    contents, salvaged, absent = salvage_two_members(cluster)
+    refusal = get_error(cluster, "disk", "accept-salvage", salvaged[0]["id"])
+    assert f"{absent['id']} is absent" in refusal
+    cluster.start_process(absent["server"])
+    assert_contents(cluster.connect("scans"), contents)
+
+
+@pytest.mark.xfail(raises=SnapshotChanged, strict=True, reason="a known issue")
+def test_snapshot_is_unchanged_by_a_failed_member_that_returns_after_a_salvage(start_cluster):
+    cluster = start_cluster(disks_per_server=1, servers=3, racks=3)
+    _, salvaged, absent = salvage_two_members(cluster)
+    cluster.run("disk", "fail", "--force", absent["id"])
+    accept_salvage(cluster, salvaged[0])
+    cluster.run("snapshot", "create", "scans/later")
+    expected = connect_snapshot(cluster, "scans/later").pread(BLOCK_SIZE, 0)
+    cluster.start_process(absent["server"])
+    command = ["disk", "add", "--server", absent["server"], "--path", absent["path"]]
+    wait_until(lambda: cluster.run(*command, expected_status=None).returncode == 0, "its return")
+    wait_until(lambda: cluster.get_status()["min_copies"] == 3, "min_copies=3")
+    # Each read must then ask the returned member.
+    cluster.kill_processes(salvaged[0]["server"])
+    if connect_snapshot(cluster, "scans/later").pread(BLOCK_SIZE, 0) != expected:
+        raise SnapshotChanged

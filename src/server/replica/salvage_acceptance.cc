@@ -1,5 +1,7 @@
 #include "server/replica/salvage_acceptance.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "protocol/loss_messages.h"
 #include "server/copy/synchronizer.h"
@@ -32,6 +34,27 @@ bool may_have_lost_records(const BlockStore& store) {
   const auto mark = records.find(kSalvagedKey);
   return mark != records.end() &&
          (mark->second != kMissingRingCause || !store.get_log_statistics().missing_hosts.empty());
+}
+
+/// An offline member can have later versions, which would replace the accepted ones at its return.
+/// ErrorCode::retry, because the map can lag behind a return.
+Task<Result<void>> check_members_present(ShardState& shard, const HostedDisk& disk) {
+  if (!may_have_lost_records(*disk.store)) co_return {};
+  std::set<DiskId> members;
+  for (const ExtentId extent : disk.unverified_extents) {
+    for (const DiskId member : disk.replicas.at(extent)->entry.get_members()) {
+      if (member != disk.id) members.insert(member);
+    }
+  }
+  co_await shard.directory.refresh_locations(DiskList(members.begin(), members.end()));
+  for (const DiskId member : members) {
+    if (shard.directory.get_presence(member, Revision::none) != DiskPresence::offline) continue;
+    co_return make_error(ErrorCode::retry,
+                         "{} is absent, and can have later versions than {}. Start its server, or "
+                         "run `evac disk fail` if the drive is destroyed",
+                         member, disk.id);
+  }
+  co_return {};
 }
 
 /// Lists the unverified replicas that a snapshot can still read.
@@ -97,6 +120,7 @@ Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk, b
   }
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
   EVAC_CO_TRY(co_await synchronize_doubtful_extents(shard, disk));
+  EVAC_CO_TRY(co_await check_members_present(shard, disk));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
   EVAC_CO_TRY(co_await record_snapshot_losses(shard, disk));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
