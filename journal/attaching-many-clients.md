@@ -3,7 +3,7 @@
 ## Problem
 
 At 100 PB, 5,590 of 10,000 attaching clients got a session that could not write, and a start of all servers marked about 700 healthy
-disks `offline`. The idle fleet took 64% of a controller's main thread. I took that for the cause of both. It was neither's.
+disks `offline`. The idle fleet took 64% of a controller's main thread. I took that for the cause of both. It only exposed two other causes.
 
 | Symptom | Cause | Rule now |
 |---|---|---|
@@ -53,7 +53,7 @@ The machine became faster during the second series, whose rows are in the order 
 ## Where the time goes
 
 Medians of the three runs with eight threads, in seconds. The limits are calculated from the 290 transactions a second that the
-creations reach, with 64 records or 11 registrations in each.
+creations reach, with 64 records or 11 registrations in each. The last column is inferred from the profiles.
 
 | Phase | Limit | Half done | 90% | Last | Why the last are last |
 |---|---|---|---|---|---|
@@ -84,5 +84,5 @@ after its 200 ms. Three steps should help, in this order:
 2. An index of the changed disk records by group. `RecordFeed::make_update` parses the key of each one for every heartbeat, which is 5% in a storm.
 3. One commit for an activation and its claim, and no challenge of a writer whose connections to all controllers have closed. Both change the protocol.
 
-Keeping the leader's queues incrementally would save at most the 10% that ranking takes, so it cannot close the gap from 172,000 to 300,000 cutovers.
+Keeping the leader's queues incrementally would save about the 10% that ranking takes, so it cannot close the gap from 172,000 to 300,000 cutovers.
 A real storm at 100 PB needs 1,500 a minute.
