@@ -29,3 +29,5 @@ effect of size, so sizes must be compared on the same machines: 100 of them, as 
 
 As one cluster, the 100 machines collapsed under the reference load before any flag. Next question: which of three changes prevents that,
 the order of TLS handshakes, a bound on pings, or fewer replacements of late servers?
+
+Then question 2 again, with the first two changes and the loss of a rack.

@@ -72,6 +72,10 @@ def compute_limits(
     return limits
 
 
+def get_start_time(copy: JsonObject) -> float:
+    return float(copy["end_time"] - sum(copy["seconds"].values()))
+
+
 def summarize_drain(
     servers: list[Machine], baseline: list[JsonObject], samples: list[JsonObject]
 ) -> JsonObject:
@@ -88,7 +92,7 @@ def summarize_drain(
     copies = {server: items for server in servers if (items := server.list_copies(start, end))}
     stage_ends = {
         "first_copy_started": [
-            min(copy["end_time"] - sum(copy["seconds"].values()) for copy in items)
+            min((time for time in map(get_start_time, items) if time >= start), default=end)
             for items in copies.values()
         ],
         "copies_durable": [
