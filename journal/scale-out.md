@@ -31,3 +31,5 @@ As one cluster, the 100 machines collapsed under the reference load before any f
 the order of TLS handshakes, a bound on pings, or fewer replacements of late servers?
 
 Then question 2 again, with the first two changes and the loss of a rack.
+
+For question 3, the storm on 600 servers starts at half of the reference load, which the slowest machines sustain. The reference load and the loss of a rack follow.
