@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <deque>
-#include <unordered_map>
-#include "base/log.h"
 
 namespace evac {
 namespace {
@@ -61,23 +58,6 @@ constexpr std::array<double, kCopyPriorities.size()> kDelayFactors = {4, 1.5, 1.
 /// Keeps queues far below the timeouts of keepalives and heartbeats, whatever the `latency_ratio`.
 constexpr Duration kMaximumDelay = 50ms;
 
-struct Extra { std::deque<Duration> recent; };
-thread_local std::unordered_map<const CopyWindow*, Extra> extras;
-thread_local std::vector<double> probe_samples, chunk_samples;
-thread_local double window_sum = 0, shared_mean = 0, shared_dev = 0;
-thread_local int64_t last_slice = 0;
-int64_t get_slice() { return get_wall_time().time_since_epoch() / 8s; }
-int get_variant() {
-  static const std::string list = getenv("VARIANTS") ? getenv("VARIANTS") : "0";
-  return list[get_slice() % list.size()] - '0';
-}
-std::string quantiles(std::vector<double>& v) {
-  if (v.empty()) return "";
-  std::ranges::sort(v);
-  double sum = 0;
-  for (double x : v) sum += x;
-  return fmt::format("{} {:.1f} {:.1f} {:.1f} {:.1f} {:.1f} {:.1f}", v.size(), sum / v.size(), v[v.size() / 10], v[v.size() / 4], v[v.size() / 2], v[v.size() * 3 / 4], v[v.size() * 9 / 10]);
-}
 }  // namespace
 
 DelayLimit::DelayLimit(double latency_ratio, bool is_rotational, IoPriority priority)
@@ -90,7 +70,6 @@ Duration DelayLimit::compute_round_trip_limit(Duration base, Duration unloaded,
   // A standing queue inflates `block_time`, so only urgent copies, which are brief, rely on it.
   const Duration fixed_time = disk_time_ + (is_urgent_ ? block_time : 0s);
   const auto get_share = [&](Duration time) { return from_seconds(tolerance_ * to_seconds(time)); };
-  if ((get_variant() == 5 || get_variant() >= 8) && unloaded < 1s) return std::min(unloaded + get_share(fixed_time + 2 * unloaded), base + kMaximumDelay);
   return std::min(
       {unloaded + get_share(fixed_time + from_seconds(kPathWeight * to_seconds(unloaded))),
        base + get_share(kMaximumDiskTimes * disk_time_ + base), base + kMaximumDelay});
@@ -101,7 +80,7 @@ Duration DelayLimit::compute_round_trip_limit(Duration base, Duration unloaded,
 CopyWindow::CopyWindow(const ProbeClock& clock)
     : clock_(clock),
       probe_offset_(kProbePhase / 2 +
-                    Duration(get_random().draw_below((kProbePhase / 3).count()))) { extras[this] = {}; }
+                    Duration(get_random().draw_below((kProbePhase / 3).count()))) {}
 
 void CopyWindow::Releaser::operator()(CopyWindow* window) const {
   window->bytes_in_flight_ -= size;
@@ -142,34 +121,18 @@ Task<CopyWindow::Grant> CopyWindow::acquire_chunk(IoPriority priority, size_t ma
 
 void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, DelayLimit limit) {
   update_base_round_trip(round_trip);
-  const int variant = get_variant();
-  if (last_slice != get_slice()) {
-    log_message(LogLevel::info, "trial: {} {:.1f} {:.0f} | {} | {}", last_slice, to_seconds(base_round_trip_) * 1e3, window_sum / 1024 / (chunk_samples.size() + 1), quantiles(probe_samples), quantiles(chunk_samples));
-    last_slice = get_slice(); probe_samples.clear(); chunk_samples.clear(); window_sum = 0;
-  }
-  (chunk_size <= kProbeSize ? probe_samples : chunk_samples).push_back(to_seconds(round_trip) * 1e3);
-  if (chunk_size <= kProbeSize) {
-    const double excess = to_seconds(round_trip - base_round_trip_);
-    thread_local int n = 0; n = std::min(n + 1, 64); shared_mean += (excess - shared_mean) / n;
-    shared_dev += (std::abs(excess - shared_mean) - shared_dev) / 64;
-    return record_probe(round_trip);
-  }
-  window_sum += size_;
+  if (chunk_size <= kProbeSize) return record_probe(round_trip);
   if (chunk_size >= kMinimumChunkSize) fastest_chunk_ = std::min(fastest_chunk_, round_trip);
   // Probes are small, and on a slow link the transmission of a chunk alone would exceed the limit.
   const Duration transmission_time =
       std::clamp(fastest_chunk_ - base_round_trip_, Duration(0), kMaximumTransmissionTime);
   round_trip -= transmission_time;
-  const Duration unloaded = variant >= 8 ? base_round_trip_ + from_seconds(shared_mean) : std::max(probe_round_trip_, base_round_trip_);
+  const Duration unloaded = std::max(probe_round_trip_, base_round_trip_);
   const Duration block_time = int64_t{kBlockSize / kMinimumChunkSize} * transmission_time;
-  Duration target = (variant == 6 ? from_seconds(2 * shared_dev) : Duration(0)) +
+  const Duration target =
       limit.compute_round_trip_limit(base_round_trip_, unloaded, block_time) - base_round_trip_;
-  auto& recent = extras[this].recent;
-  recent.push_back(round_trip);
-  if (recent.size() > 8) recent.pop_front();
   mean_round_trip_ += (round_trip - mean_round_trip_) / kMeanSampleCount;
-  Duration delay = (variant == 9 ? std::min(round_trip, mean_round_trip_) : mean_round_trip_) - base_round_trip_;
-  if (const Duration cap = limit.compute_round_trip_limit(base_round_trip_, 10s, block_time); std::ranges::min(recent) > cap) target = std::min(target, cap - base_round_trip_);
+  const Duration delay = mean_round_trip_ - base_round_trip_;
   // The chunks of one round trip add up to a whole step.
   const double weight = std::min(static_cast<double>(chunk_size) / size_, 1.0);
   if (delay > target) {
@@ -178,10 +141,6 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Delay
     size_ += weight * kIncrease * std::sqrt(std::max(size_ / kSmallSize, 1.0));
   }
   size_ = std::clamp(size_, kMinimumSize, kMaximumSize);
-  if (variant == 1) size_ = 32 * kKiB;
-  if (variant == 2) size_ = 256 * kKiB;
-  if (variant == 3) size_ = 64 * kKiB;
-  if (variant == 7) size_ = 1 * kKiB;
   if (const double idle_share = static_cast<double>(chunk_size) / size_ - 1; idle_share > 0) {
     const Duration idle_time = from_seconds(to_seconds(round_trip) * idle_share);
     next_grant_time_ = get_now() + std::min(idle_time, kMaximumIdleTime);
@@ -210,7 +169,6 @@ void CopyWindow::wake_next_request() {
 }
 
 size_t CopyWindow::get_chunk_size() const {
-  if (get_variant() == 3) return 64 * kKiB;
   return std::clamp(std::bit_floor(static_cast<size_t>(size_ / kChunksPerWindow)),
                     kMinimumChunkSize, kMaximumChunkSize);
 }
