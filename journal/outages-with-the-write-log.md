@@ -40,6 +40,19 @@ On real processes, with these three and the four changes above, a killed server'
 
 **Cost.** The spill area fills sooner. Up to one commit in 12 service times interrupts an urgent round.
 
+## Three times the reference load
+
+`bench/storm/run.py --scenarios load-3` had requests of 80 s on 120 disks, and of 21 s with flash, on a host that lacked CPU time. Both causes above fit that, but the run was not reproduced.
+With `--disk-count 60 --disks-per-server 10 --disk-gib 16 --extent-mib 256`, the programs before and after the changes both served the load (measured alternately, on a shared host of 32 cores with a load average of 40 to 90):
+
+| Program | Read / write p99 in the drain (ms) | Longest request (ms) |
+|---|---|---|
+| Before | 42 / 72, 40 / 78, 40 / 74 | 212, 278, 234 |
+| After | 45 / 79, 60 / 91, 50 / 77 | 640, 465, 260 |
+
+The later program was slower in each pair, and missed the limit of the p99 in some window in two runs. That is unexplained. It also had other changes, and each program has its own random placement.
+A simulation of this load gave equal latencies with and without the two changes of destaging.
+
 ## Wrong guesses and rejected options
 
 - The stalls of just over 1 s suggested a timeout: the wait for the other members' refusals, or the gate of an unavailable extent. Neither occurred in the traces.
