@@ -157,6 +157,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 
 ### Reviews
 
+- [The independent check of release 0.4](release-0.4-check.md)
 - [Review of the tests that changed since release 0.2](review-of-changed-tests.md)
 - [Review of the limits that release 0.2 stated](review-of-stated-limits.md)
 - [Planted bugs that the tests of 0.3 missed](planted-bugs-in-0.3.md)
