@@ -23,11 +23,10 @@ evac_enable_unity_build(evac_scenario)
 evac_enable_unity_build(simulation_test 8)
 
 add_sharded_test(simulation_harness simulation_test 96)
-add_test(NAME simulation_seeds COMMAND simulate --count 1000)
+add_test(NAME simulation_seeds COMMAND simulate --count 1000 --expect-timeout 766)
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)
 add_test(NAME simulation_seeds_write_log COMMAND simulate --seed 500000000 --count 200)
-add_test(NAME simulation_seeds_flash
-         COMMAND simulate --seed 750000000 --count 100 --expect-timeout 750000016)
+add_test(NAME simulation_seeds_flash COMMAND simulate --seed 750000000 --count 100)
 add_test(NAME simulation_determinism_write_log
          COMMAND simulate --seed 500000000 --count 3 --check-determinism)
 add_test(NAME simulation_determinism COMMAND simulate --count 10 --check-determinism)
