@@ -199,6 +199,9 @@ Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
   }
   if (is_copy() && end_offset_ == offset) {
     scheduler_.copy_activity_end_ = request.start_time + kCopyActivityTimeout;
+    if (is_planned_priority(priority_)) {
+      scheduler_.planned_copy_activity_end_ = scheduler_.copy_activity_end_;
+    }
   }
   end_offset_ = offset + size;
   Result<void> result = co_await transfer;

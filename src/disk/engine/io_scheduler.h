@@ -98,6 +98,8 @@ class IoScheduler {
   bool is_serving_clients() const { return get_now() < client_activity_end_; }
   /// True if a copy has recently needed several requests for a batch.
   bool is_copying() const { return get_now() < copy_activity_end_; }
+  /// Likewise for a copy that is less urgent than IoPriority::repair.
+  bool has_planned_copy() const { return get_now() < planned_copy_activity_end_; }
   double get_client_utilization() const { return budget_.get_utilization(); }
   const DriveCache& get_drive_cache() const { return drive_cache_; }
   TimeAccount& get_time_account() { return time_account_; }
@@ -205,6 +207,7 @@ class IoScheduler {
   DriveCache drive_cache_{device_.get_properties()};
   TimePoint client_activity_end_;
   TimePoint copy_activity_end_;
+  TimePoint planned_copy_activity_end_;
   /// The start of the latest request to a ring of the write log.
   TimePoint log_request_time_;
   bool is_sole_log_host_ = false;

@@ -330,7 +330,7 @@ Task<void> LogRing::run_monitor() {
     publish_fill_level();
     const size_t yield_count = std::max<size_t>(kYieldBudget / log_.count_rings(), 1);
     scheduler_.set_log_yield_count(static_cast<uint32_t>(yield_count));
-    handle_->is_copying = scheduler_.is_copying();
+    handle_->is_copying = scheduler_.has_planned_copy();
     scheduler_.set_sole_log_host(log_.is_sole_host(*handle_));
     // Short turns leave a host no time for destaging, and a small server has few other disks.
     if (yield_count == 1 && scheduler_.has_overdue_client()) log_.shorten_turn(*handle_);

@@ -85,7 +85,8 @@ struct RingHandle : std::enable_shared_from_this<RingHandle> {
   std::atomic<bool> is_scanned = false;
   std::atomic<bool> is_available = false;
   std::atomic<bool> is_eligible = true;
-  /// The host has copies, which its turns delay.
+  /// The host has planned copies, which its turns delay. Changes of host would prolong an overload,
+  /// whose catch-ups thus do not count.
   std::atomic<bool> is_copying = false;
   /// Its disks should destage now.
   std::atomic<bool> is_filling = false;
