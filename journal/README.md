@@ -101,6 +101,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [The etcd client: hedging, watches and paging](etcd-client.md)
 - [Keeping an old etcd member from voting](etcd-launcher.md)
 - [Five etcd members](five-etcd-members.md)
+- [10,000 clients beside 4,800 shards](attaching-many-clients.md)
 
 ### Security
 
@@ -145,6 +146,8 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [The storm on realistic hard disks](nearline-storm.md)
 - [The drain rate with the write log](storm-with-the-write-log.md)
 - [A storm whose disks die, hang, return errors and slow down](drain-acceptance-run.md)
+- [Where a storm spends its time](where-a-storm-spends-its-time.md)
+- [The drain on separate machines](scale-out.md)
 
 ### Whole clusters
 
@@ -154,6 +157,8 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [What the fixes of 0.3 cost](cost-of-the-fixes.md)
 - [Benchmark runs of version 0.1.2](runs-of-0.1.2.md)
 - [Small measurements of releases 0.1 and 0.2](small-measurements-of-0.1-and-0.2.md)
+- [Figures of releases 0.2 and 0.3](figures-of-release-0.2.md)
+- [Sizing figures of earlier releases](sizing-of-earlier-releases.md)
 
 ### Reviews
 
@@ -161,3 +166,4 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [Review of the tests that changed since release 0.2](review-of-changed-tests.md)
 - [Review of the limits that release 0.2 stated](review-of-stated-limits.md)
 - [Planted bugs that the tests of 0.3 missed](planted-bugs-in-0.3.md)
+- [Check of the last changes of release 0.4](release-0.4-newest-changes-check.md)

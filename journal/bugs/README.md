@@ -38,6 +38,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [The owner's settling rewrite undid its acknowledged zeroing](history-1-rewrite-undoes-zeroing.md)
 - [The union rule undid decisions of a takeover](union-rule-after-takeover.md)
 - [Writes hung without controllers after a drained server restarted](replication-2-refusal-without-entry.md)
+- [A salvage was accepted beside an absent, intact member](snapshots-salvage-beside-an-absent-member.md)
 
 ## Sessions and takeovers
 
@@ -430,6 +431,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - ["Safe to pull" was outdated or incomplete](safe-to-pull-was-outdated-or-incomplete.md)
 - [The advised `disk fail` gave up last copies without a warning](disk-fail-gives-up-last-copies.md)
 - [`volume stats` failed without etcd](docs-1-statistics-fail-without-etcd.md)
+- [A late heartbeat beside a failed disk made the status critical](late-heartbeat-beside-a-failed-disk.md)
 
 ## Tests
 
