@@ -4,6 +4,7 @@
 #include "map/snapshots.h"
 #include "protocol/loss_messages.h"
 #include "protocol/snapshot_messages.h"
+#include "protocol/storage_messages.h"
 #include "simulation/map_recovery_fixture.h"
 #include "support/journal_damage.h"
 
