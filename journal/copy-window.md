@@ -170,3 +170,45 @@ drain, the median read took 23 ms and the median write 37.
 
 In one of two cancelled drains of the final build, p99 was 200 / 230 ms for the next 4 s. The
 monitors' own round trips reached 204 ms then, so a machine may have stalled; the cause is unknown.
+
+## Figures of release 0.2
+
+These figures are from builds of release 0.2, whose writes and drains were [faster](figures-of-release-0.2.md).
+
+**Measured** over TLS on separate virtual machines of 4 cores, with default settings and striping, except
+that rebalancing is off. Software tunnels connect the machines (round trip 2 to 3 ms, or 5 ms when capped),
+and their hosts took up to two cores from some. Each disk serves 27.5 verified client operations a second,
+and one disk in 30 is drained. No run had a failed request, a wrong read or a false `offline` event. Ratios
+are of the read / write p99, which varies by 10% or more without a drain. Bold figures miss their target.
+
+### Limited links and processors
+
+Twelve servers have 20 `hdd` disks each. A row covers 13 to 19 s that begin 6 to 8 s after the drain's
+start, and is compared with the mean of the periods before and after the drain.
+
+| Case | Copy rate (MB/s) | Spare capacity used (target: 50%) | Ratio (target: 1.25) |
+|---|---|---|---|
+| Links of 450 Mbit/s, twice the client traffic | 203 | 58% | 1.17 / 1.10 |
+| | 210 | 60% | 1.13 / 1.06 |
+| | 201 | 58% | **1.26** / 1.24 |
+| Two servers behind an uplink of 900 Mbit/s, the others uncapped | 1,212 | Not measured | 1.21 / 1.19 |
+| | 1,128 | Not measured | **1.42 / 1.40** |
+| Each server's four threads on one core | 743 | 53% of the core | **1.34 / 1.34** |
+| | 848 | 57% | **1.42 / 1.47** |
+
+The ratio is exceeded where the disks and the path or processor are both busy, because each uses its own
+share. In a drain's first seconds it was up to 1.3 on the capped links (1.7 / 2.2 in a fourth drain), and about 2 on one core.
+
+A server that stopped during that fourth drain was repaired at 190 MB/s. The ratio was **1.63 / 1.67** for
+20 s and then 1.42 to 1.49 (target: 1.5). After its loss was confirmed, the longest request took 228 ms (target: 250).
+
+### 100 servers
+
+Each has five `nearline` disks, and 968 moves of 1 GiB run at once. One run.
+
+| Period | MB/s per healthy disk (target: 12.75) | p99 in ms, from 63 / 102 | Ratio |
+|---|---|---|---|
+| The first 120 s | **11.1**; 11.6 without the first 10 s | 73 / 121 | 1.15 / 1.18 |
+| The next 37 s, in which a server falls silent and its loss is confirmed | 10.7 | 71 / 120 | 1.12 / 1.17 |
+
+The first 10 s had the highest ratio, 1.24 / 1.38. The longest request took 604 ms, when the server fell silent.

@@ -2,34 +2,119 @@
 
 ## Questions
 
-One machine holds six servers of 20 disks at the drain's full rate, and has no network. It cannot answer these:
+One machine holds six servers of 20 disks at the drain's full rate, and has no network. These questions were written before their runs:
 
-1. What does the test network carry, and how many cores does a server need for it? That is the hardware limit, and decides the shape of the machines.
-2. Does the rate per disk hold from 10 to 100 equal servers, with TLS and a rack that dies in the storm?
-3. Where does the time go in a storm of 400 disks on 600 servers?
+1. What does the test network carry? That is the hardware limit.
+2. Does the rate per disk hold from 10 to 100 equal servers, with TLS and a rack that dies in the storm? **No: it falls to 46%.**
+3. After a collapse at 100 servers: which of three changes prevents it?
+4. Where does the time go in a storm at full size?
 
-## The first table: 10 servers
+All figures are measured, in one run each. [Scale-out](../docs/reference/scale-out.md) has the method. The machines were virtual, on shared hosts, with a software
+tunnel as their network. Bare TCP carried 110 to 190 MB/s each way with two cores, 240 to 320 with three, and no more with four in that test.
+Twenty disks need 360, so the network is the limit.
 
-Measured once, on release 0.4 before any change below. Six disks with 69 GB were flagged.
+## Where the time goes: 495 servers
+
+No more than 500 machines were available, so this is 82% of the full size: 9,900 disks, 330 of them flagged, and 272,000 operations a second. The build is 53f4741a.
+To bound the cost, the fill ended after 70 s, and a flagged disk held 4 GB instead of 1 TB. The drain is thus one wave of moves, and its start and tail weigh far more than in a real storm.
 
 | | |
 |---|---|
-| Elapsed | Cut off after 301 s, with 4 of 510 moves left: 1.2 MB/s per healthy disk |
-| Limit | 30 s for the network: the bytes, divided by what bare TCP carries (median 305 MB/s a server) less the clients' 52. The disks need 15 s for three transfers of each byte in the time that clients leave. |
+| Elapsed | 69 s for 90% of 1,331 GB. Cut off after 144 s, at 99.0%, with 107 extents left. |
+| Limit | 7 s for the network: the bytes of a server, divided by what bare TCP carried (median 434 MB/s) less the clients' 57. That rate has no TLS, and leaves the product little CPU time. The disks need 5 s for three transfers of each byte at 141 MB/s, in the time that clients leave. |
+| Flags committed | 4 to 6 s after the command |
+| First copy started, by target server: 50%, 90%, last | 9, 10, 84 s |
+| Last copy durable | 106, 138, over 142 s |
+| Last copy read back | 108, 140, over 144 s |
+| Flagged disk empty | 101 s; 90% and the last were not reached (241 of 330 at 144 s) |
+| Single copies ended | 48, 70, over 144 s |
+| Requests until 90%, p50 / p99 | Reads 20 / 156 ms, writes 48 / 512 ms. The 40 s before the flags had 18 / 688 and 45 / 7,340, because the start of all clients had not settled, so there is no ratio. |
+| Processors until 90% | Computing: 14% server, 6% load generator. Sending: 32% kernel and tunnel. 9% stolen by the host, 40% idle. |
+| Links until 90% | 95 of 434 MB/s, of which 57 are the clients' |
+| Disks until 90% | 36% clients, 7% copies with their seeks, 57% idle |
+| A copy waits for | 70% the transfer, 13% its source's disk and buffers, 8% the read-back, 5% its writes, 3% more urgent copies, 1% tables |
+| Why the last were last | Slow machines, not more work. The last tenth of the targets had the same bytes and time shares as all others. But the 23 machines that lost over a quarter of their CPU time ended 4.0 copies each after 80 s, against 1.3, although they received fewer. Late copies spent 75% of their time in the transfer, and one took 117 s. Sources were not logged, and the 107 remaining moves are untraced. |
+
+The rows by target count copies of 64 MiB or more, which include some for clients' replacements.
+
+The machines mostly waited, so the coordination must change. **What stands in the way:**
+
+1. **The copy window.** Copies wait 70% of their time for it, while links, disks and processors are idle. The round trip is 4 ms at the median and 113 at p99, as without copies. The window takes that jitter for a queue.
+2. **A move stays on a slow machine.** The last tenth of the data took longer than the first nine.
+3. **Replacements by clients.** Without a fault, the controllers handled 1,000 to 4,000 requests a second, and about 40 to 160 cutovers a second followed. Two of their machines had round trips of 50 and 100 ms.
+
+### The loss of a rack
+
+Next, 330 further disks were flagged, and 15 servers were cut off. **The cluster did not recover in the 90 s that remained.**
+
+| Seconds after the loss, about | 0 | 20 | 40 | 60 | 80 |
+|---|---|---|---|---|---|
+| Replacements that the controllers began, a second | 8,400 | 10,800 | 12,900 | 12,800 | 20,200 |
+| The largest controller, GiB | 2.5 | 4.7 | 7.0 | 8.6 | 9.6 |
+| Failed requests a second | 0 | 0 | 11,300 | 13,200 | 10,300 |
+
+The rack's 300 disks never got their `offline` events, and no query of `storm.py` was answered. In all, 1.6 million requests failed, most of them still queued when the load ended. The other
+92% were served with their usual latency. The rack had copies of 11,000 extents, so each replacement was requested about a hundred times.
+The likely cause, which is not confirmed: repeated requests for one extent are neither merged nor refused, so their queue grows without bound, and the commits that would
+end them wait in it. The collapsed cluster of 100 servers, below, showed the same after its rack's loss. The code was frozen by then, so this is open and has no test.
+
+## The first table: 10 servers
+
+Six disks with 69 GB were flagged, before any change below.
+
+| | |
+|---|---|
+| Elapsed | Cut off after 301 s, with 4 moves left: 1.2 MB/s per healthy disk |
+| Limit | 30 s for the network, and 15 s for the disks |
 | 50%, 90% and last | First copy started: 0.3, 0.3, 0.3 s. Copies durable: 277, 295, 295 s. Read back: 278, 295, 295 s. Flagged disks empty: 285 s and over 301 s. |
 | Requests, p50 / p99 | Reads 25 / 135 ms before and 26 / 110 in the drain; writes 53 / 244 and 54 / 172 |
-| Processors | 29% product and load generator, 28% kernel and network tunnel, 15% stolen by the host, 28% idle |
+| Processors | 29% product and load generator, 28% kernel and tunnel, 15% stolen, 28% idle |
 | Disks | 41% clients, 5% copies, 3% scrubbing, 51% idle |
 | A copy waits for | 78% the transfer, 9% its source, 9% more urgent copies, 3% the read-back |
-| The last servers | Had no more work; there is no tail |
-| In the way | The [copy window](copy-window.md). It takes the network's jitter (round trip p50 5 ms, p99 60) for a queue, and uses 23 of 250 spare MB/s. |
 
-A second set of ten machines, on quieter hosts, copied 80 MB/s a server with the same window. The hosts thus matter more than any
-effect of size, so sizes must be compared on the same machines: 100 of them, as ten clusters and as one.
+That is 23 MB/s a server. Ten other machines, on quieter hosts, copied 80 with the same window. The hosts thus matter more than the size,
+so sizes are compared on the same machines: 100 of them, as ten clusters and as one.
 
-As one cluster, the 100 machines collapsed under the reference load before any flag. Next question: which of three changes prevents that,
-the order of TLS handshakes, a bound on pings, or fewer replacements of late servers?
+## The collapse at 100 servers
 
-Then question 2 again, with the first two changes and the loss of a rack.
+As ten clusters, the machines served the reference load at a p99 of 125 / 205 ms. As one, they collapsed before any flag, and stayed so: the median
+write took 7 s, and 19,196 requests failed in 100 s. About eight machines had lost 40% of their CPU time, and three things grew with the cluster:
 
-For question 3, the storm on 600 servers starts at half of the reference load, which the slowest machines sustain. The reference load and the loss of a rack follow.
+| Cause | Change | Its own effect |
+|---|---|---|
+| A thread starts one TLS handshake in a round, in the order of arrival. With 400 peers, the backlog of a slow thread outlasted their timeout of 3 s. It then served only abandoned connections, 70 to 90 a second, and their retries refilled it. | The newest connection goes first, and closed ones are dropped. | Not measured alone |
+| Each connection with a call sent 40 pings a second, so pings grew with the servers and with their latency. | The interval grows with the active connections. | Kernel and tunnel: 34.2% to 30.8% of the processors, without a change of p99. The trial allowed 16 pings in 25 ms; the code allows 20, so that clients of fewer than 40 shards are unaffected. |
+| Clients replace a server that is 125 ms late. | Tried: at least 500 ms | None: 1,806 against 2,153 replacements in 20 s, and a write p99 of 369 against 283 ms. Not kept. |
+
+The comparison of the last two ran on quieter hosts, where no variant collapsed. With both changes, and with others to the write log in between, 100 machines with as much stolen time as the first
+had 6 to 37 failed handshakes a second instead of 1,500, a median write of 75 ms, and 3 failed requests. The old build did not run on those machines.
+
+The rate was still 1.0 MB/s per disk, against 2.2 for ten clusters. Clients replaced slow servers 200 times a second, the median round trip was 9 ms, and copies spent 72% of their time in the transfer.
+Sizes between 10 and 100 did not run.
+
+## Variants of the window
+
+Commit ad90118a alternates variants every 8 s on all servers, and the next one removes it. Figures are MB/s of copies a server, and the read / write p99 in ms.
+
+| Variant | Ten quiet machines, one period | Ten clusters on 100 noisy ones, two or three periods |
+|---|---|---|
+| Nearly paused | 3; 41 / 63 | 4; 119 / 199 |
+| The present window | 80; 67 / 99 | 45; 125 / 205 |
+| Fixed at 32 KiB | 101; 79 / 118 | |
+| Fixed at 64 KiB, in one chunk | 98; 76 / 116 | |
+| Fixed at 256 KiB | 152; 143 / 207 | |
+| The minimum of eight round trips instead of their mean | 106; 121 / 201 | |
+| The limit plus twice the deviation of the thread's probes | 111; 80 / 123 | |
+| No highest limit; on the noisy machines, it applied only to the minimum of eight round trips | 90; 86 / 147 | 51; 121 / 193 |
+| That, with one unloaded round trip for all connections of a thread | | 55; 128 / 213 |
+| That, and no decrease once the latest round trip is short | | 60; 139 / 223 |
+
+The first guess was that the window only had to ignore jitter. But on quiet machines it already exceeds the latency ratio, and even a window without a delay limit reaches only half of
+the bare network, because three cores are then busy. On noisy ones, the last three variants gain 13% to 33% within the ratio. None is kept: they were not run on
+capped links, for which the highest limit exists. They are the next thing to try at 100 servers, where the unloaded round trip exceeds that limit.
+
+## Mistakes in the procedure
+
+- `evac sim timing` opened all connections at once, and timed out on slow machines. It now changes 256 disks at a time.
+- Every drain was cut off, so there is no rate to the last cutover.
+- `report.py` counts the small copies of replacements in its phases. The rows for 495 servers were computed without them.
