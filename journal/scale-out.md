@@ -41,7 +41,7 @@ The machines mostly waited, so the coordination must change. **What stands in th
 
 1. **The copy window.** Copies wait 70% of their time for it, while links, disks and processors are idle. The round trip is 4 ms at the median and 113 at p99, as without copies. The window takes that jitter for a queue.
 2. **A move stays on a slow machine.** The last tenth of the data took longer than the first nine.
-3. **Replacements by clients.** Without a fault, the controllers handled 1,000 to 4,000 requests a second, and about 40 to 160 cutovers a second followed. Two of their machines had round trips of 50 and 100 ms.
+3. **Replacements by clients.** Without a fault, the controllers handled 1,000 to 4,000 requests a second, and before the flags 40 cutovers a second followed. Two of their machines had round trips of 50 and 100 ms.
 
 ### The loss of a rack
 
@@ -53,7 +53,7 @@ Next, 330 further disks were flagged, and 15 servers were cut off. **The cluster
 | The largest controller, GiB | 2.5 | 4.7 | 7.0 | 8.6 | 9.6 |
 | Failed requests a second | 0 | 0 | 11,300 | 13,200 | 10,300 |
 
-The rack's 300 disks never got their `offline` events, and no query of `storm.py` was answered. In all, 1.6 million requests failed, most of them still queued when the load ended. The other
+The rack's 300 disks never got their `offline` events, and `storm.py` obtained no sample. In all, 1.6 million requests failed, most of them still queued when the load ended. The other
 92% were served with their usual latency. The rack had copies of 11,000 extents, so each replacement was requested about a hundred times.
 The likely cause, which is not confirmed: repeated requests for one extent are neither merged nor refused, so their queue grows without bound, and the commits that would
 end them wait in it. The collapsed cluster of 100 servers, below, showed the same after its rack's loss. The code was frozen by then, so this is open and has no test.
@@ -87,7 +87,7 @@ write took 7 s, and 19,196 requests failed in 100 s. About eight machines had lo
 | Clients replace a server that is 125 ms late. | Tried: at least 500 ms | None: 1,806 against 2,153 replacements in 20 s, and a write p99 of 369 against 283 ms. Not kept. |
 
 The comparison of the last two ran on quieter hosts, where no variant collapsed. With both changes, and with others to the write log in between, 100 machines with as much stolen time as the first
-had 6 to 37 failed handshakes a second instead of 1,500, a median write of 75 ms, and 3 failed requests. The old build did not run on those machines.
+had at most 37 failed handshakes a second instead of 1,500, a median write of 75 ms, and 3 failed requests. The old build did not run on those machines.
 
 The rate was still 1.0 MB/s per disk, against 2.2 for ten clusters. Clients replaced slow servers 200 times a second, the median round trip was 9 ms, and copies spent 72% of their time in the transfer.
 Sizes between 10 and 100 did not run.
