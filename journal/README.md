@@ -38,7 +38,6 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [A client with a saturated link](client-overload.md)
 - [No overload outlasts its cause](no-overload-outlasts-its-cause.md)
 - [The write log stalled writes for seconds in an outage](outages-with-the-write-log.md)
-- [The stalls of release 0.2](stalls-of-release-0.2.md)
 - [Tied reads](tied-reads.md)
 - [Ranges, read-ahead and the client's limiter](ranges-and-read-ahead.md)
 - [The library's sockets](connection-limit.md)
@@ -158,6 +157,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [Benchmark runs of version 0.1.2](runs-of-0.1.2.md)
 - [Small measurements of releases 0.1 and 0.2](small-measurements-of-0.1-and-0.2.md)
 - [Figures of releases 0.2 and 0.3](figures-of-release-0.2.md)
+- [The stalls of release 0.2](stalls-of-release-0.2.md)
 - [Sizing figures of earlier releases](sizing-of-earlier-releases.md)
 
 ### Reviews
