@@ -1,7 +1,7 @@
 # The independent check of release 0.4
 
 A tester (a model) that wrote none of the code listed the promises, recorded clients of real processes under faults, and checked the records.
-All figures are **measured** on one virtual machine with 32 cores, whose load average was 35 to 216. They show correctness, and are no benchmark.
+All figures are **measured** on one virtual machine with 32 cores, whose load average was 29 to 216. They show correctness, and are no benchmark.
 The recorder and the checker are not part of the repository; [`tests/history`](../docs/development/fault-testing.md#recording-and-checking-a-history) has simpler ones.
 
 ## Promises
@@ -31,17 +31,20 @@ dead, hung and corrupting disks, a crash that loses the flash device, and the lo
 | Commits | Runs | Requests | Faults | Cutovers | Snapshots | Stale, lost or wrong data |
 |---|---|---|---|---|---|---|
 | c97e8244 to 47750254 | 20 | 1,033,640 | 864 | 17,123 | 1,161 | None |
+| 789e2e0c | 5 | 154,781 | 264 | 5,002 | 422 | None, and no other check failed |
+
+The only later change of the product, 25699225, selects when a log host is replaced. This check did not run on it.
 
 The checker can fail. It gave the expected verdict on 31 planted histories, on 2,000 random ones (790 wrong) beside an exhaustive search, and on 28 altered
 reads of a real history. After a deliberate rollback of all servers, it reported 358 blocks, and ten snapshot reads or lists of changes.
 
-Six of those runs failed another check:
+Six of the first 20 runs failed another check:
 
 | Runs | Report | Cause |
 |---|---|---|
 | 3 | Block status showed zeros as data | That is documented for doubtful blocks. The check had run before the volumes were settled, and passed once it waited for that. |
 | 4 | A repair took over 60 s | [Saturated disks](#saturated-disks) |
-| 1 | `ENOSPC` | The run had disks of only 64 MiB in the class `ssd`, and as replacements, beside 88 MiB of volumes with snapshots. It was not traced further. |
+| 1 | `ENOSPC` | The run had disks of only 64 MiB in the class `ssd`, and as replacements, beside 88 MiB of volumes with snapshots. Its seed passed with larger disks. |
 
 | Further test | Size | Result |
 |---|---|---|
@@ -64,13 +67,14 @@ The longest request on volumes with one steady writer and on the shared one, on 
 
 | Event | Count | Longest request (s) |
 |---|---|---|
-| A server is killed, and returns | 3 | 0.4 to 1.0 |
+| A server is killed, and returns | 6 | 0.4 to 1.0 |
+| A server is paused | 5 | 0.5 to 1.0 |
 | A server is cut off, and returns | 3 | 0.6 to 0.8 |
-| A rolling restart | 5 | 0.7 to 2.5 |
-| A rack loses power, and returns | 1 | 1.3 |
-| That rack has both leaders | 5 | 0.6 to 2.5 |
+| A rolling restart | 6 | 0.5 to 2.5 |
+| A rack loses power, and returns | 4 | 0.5 to 1.3 |
+| That rack has both leaders | 6 | 0.6 to 2.5 |
 | All servers crash for up to 4 s | 20 | 2.9 to 6.9 |
-| A power cut from which a rack, or a server, and an etcd member do not return | 3 | 13.8 to 15.6, from the cut. A volume was read 3.5 to 4.4 s after the last start, and repaired after 6 to 26 s. |
+| A power cut from which a rack, or a server, and an etcd member do not return | 7 | 12.7 to 15.6, from the cut. A volume was read 2.1 to 4.4 s after the last start, and repaired after 6 to 26 s. |
 
 On the two volumes that changed their writer every few seconds, reads took up to 11.5 s in a rolling restart, and `snapshot create` often failed after its 85 s.
 
@@ -98,6 +102,7 @@ b08da44 runs in a test (`test_upgrade.py`), without a drain.
 
 So 896939c, 9d38269 and b08da44 were built, and each wrote two clusters, one with TLS. They were stopped or killed while two disks drained and two volumes were written,
 with 6 to 11 extents moving. All six migrated, read back whole, finished their drains, took a snapshot, and passed `fsck` before and after a crash of all servers.
+That was on c97e8244; the three with TLS passed again on 789e2e0c.
 
 ## Scripts of earlier testers
 
