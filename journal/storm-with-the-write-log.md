@@ -82,7 +82,7 @@ A test of prefetches found a starved flush: a client whose requests follow each 
 
 ## Real processes
 
-[Performance](../docs/reference/performance.md#storm) has the rates. Counters in the scheduler gave this share of a disk's time in the middle of the drain with 1 GiB extents:
+The rates are [below](#rates-before-the-time-accounting). Counters in the scheduler gave this share of a disk's time in the middle of the drain with 1 GiB extents:
 
 | | Copies and read-backs | Seeks to them | Client reads | Log | Destaging, flush and commit | Scrubbing and returns | Idle |
 |---|---|---|---|---|---|---|---|
@@ -117,3 +117,48 @@ last copy, or one that a move has verified. The read-back costs a third seek for
 - A ring yielded to a saturating volume after each request, because a deep queue always has an old one (write p99 100 ms, limit 76). Exempting
   only busy volumes made it worse, since a volume that waits stops being busy. The ring now keeps the disk for 40 ms after each yield.
 - The benchmark filled its image with 64 KiB writes, which the log paces like a real disk. It now uses 1 MiB.
+
+## Rates before the time accounting
+
+    bench/storm/run.py --scenarios nearline --disk-gib 32 --extent-mib 128 --baseline-seconds 15 --sample-verification [--flash-mib 2048]
+
+drains 4 of 120 `nearline` disks at the [reference load](../docs/operations/evacuation.md#benchmark), with 20 disks a server. These are three **measured** rounds that alternate with
+release 0.3, on a virtual machine with 32 AMD EPYC cores. Every read was verified. Rates are MB/s per healthy disk, and pairs are read / write.
+In the runs marked †, the machine waited long for its host's processors: 869 to 1,291 s in a round of this release, against 4 s in the third.
+
+| | Round | To the last cutover | To three copies | Seconds | p99 before (ms) | p99 in the storm (ms) |
+|---|---|---|---|---|---|---|
+| Hard disks only | 1 † | 10.9 | 11.8 | 108 | 26 / 44 | 98 / 146 |
+| | 2 † | 13.2 | 14.4 | 90 | 45 / 63 | 78 / 117 |
+| | 3 | 16.3 | 18.2 | 73 | 28 / 44 | 31 / 52.5 |
+| | Target | 18 | | 300 | | 34 / 52 |
+| With flash | 1 † | 17.0 | 17.1 | 68 | 26 / 2.8 | 50 / 48 |
+| | 2 † | 16.7 | 17.1 | 70 | 29 / 13 | 61 / 61 |
+| | 3 | 18.8 | 19.3 | 62 | 26 / 2.7 | 31 / 4.2 |
+| | Target | 20 | | 300 | | 32 / 8 |
+| Release 0.3, `--disk-gib 12` | 1 | 2.8 | 3.8 | 39 | 31 / 202 | 33 / 215 |
+| | 2 † | 2.3 | 2.9 | 47 | 43 / 219 | 55 / 244 |
+| | 3 † | 2.3 | 2.9 | 47 | 34 / 207 | 48 / 232 |
+
+No run reaches its target rate, and only round 3 keeps the p99 within 1.25 times or 5 ms. The drains of 0.3 moved only about 12 GiB, a quarter of the intended data,
+which understates its rate.
+
+### Other loads
+
+These are single **measured** runs with the default extents of 1 GiB, `--disk-gib 160`, and no [read cache](../docs/design/io-scheduling.md#read-cache) unless stated. Two clusters shared the 32 cores and
+kept 18 to 26 of them busy, which raises the p99. **Bold** misses the [benchmark's](../docs/operations/evacuation.md#benchmark) limit.
+
+| Load | Log | To the last cutover (target) | To three copies | Seconds | p99 before (ms) | p99 in the storm (ms) |
+|---|---|---|---|---|---|---|
+| 0.4 | Hard disks | **18.2** (26) | 20.8 | 154 | 23 / 35 | **32 / 42.1** |
+| 1 | Hard disks | **14.8** (18) | 16.8 | 189 | 26 / 44 | **34.0** / 48 |
+| 1 | Flash | **15.5** (20) | 16.8 | 139 | 27 / 2.4 | **33 / 10** |
+| 1, `--read-cache-share 0.01` | Flash | **16.3** (23) | 18.1 | 132 | 25 / 2.4 | **34 / 15** |
+| 3 | Hard disks | Nearly stops | | 60 | **10,304 / 42,498** | **41,427 / 60,822** |
+| 3 | Flash | Nearly stops | | 61 | 85 / **4,399** | 67 / **1,798** |
+| `mixed-sizes`, alone on the machine, with `--full-disk-gib 12` and extents of 128 MiB | Hard disks | 11.9 (10) | 15.2 | 37 | 78 / 81 | 81 / 95 |
+
+The drains of the first four rows moved only 325 or 249 GB instead of 687, for an unknown reason. A disk thus had two or three moves, and idled in the tail.
+While all had work, the disks of the second row transferred 17.5 MB/s of copies. Load 1.7 and drains of five minutes are not measured.
+
+Release 0.3 ran pgbench at 17 transactions a second with one client, and at 57 to 58 with eight.

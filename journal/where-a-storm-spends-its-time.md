@@ -8,24 +8,36 @@ Nothing showed which of the start, the disks and the tail lost the difference. E
 
 ## The table
 
-All figures are measured on a virtual machine with 32 AMD EPYC cores, which ran two clusters of 120 `nearline` disks at a time. Four disks drain at the reference load, without flash.
+All figures are measured on a virtual machine with 32 AMD EPYC cores, which ran two clusters of 120 `nearline` disks at a time. A third run at full size gave no result in 700 s, while the host withheld processors. Four disks drain at the reference load.
 The **limit** is the time of three sequential transfers of each block (the source's read, the write and the read-back), at 141 MB/s of payload,
 in all the time that client requests, the log and destaging leave.
 
-| | Before: 40 GiB a disk in 256 MiB extents, one run |
-|---|---|
-| Elapsed; limit (s) | 99; 51 |
-| Sources' reads: half of the disks, 90%, the last (s) | 72, 83, 89 |
-| Writes | 76, 84, 89 |
-| Read-backs | 86, 92, 99 |
-| Until 90% had finished: reads, writes and read-backs of copies | 12.0%, 11.7%, 11.5% |
-| Client reads | 27.9% |
-| Seeks back to a copy; between copies | 14.7%; 4.1% |
-| Log; destaging, flushes and commits; scrubbing | 5.2%; 5.4%; 0.7% |
-| Idle: waiting for a peer; for the processor; without copies | 4.5%; 1.2%; 1.0% |
-| Read / write p99 before; in the storm (ms) | 27 / 42; 34 / 52 |
+| | Before: 40 GiB a disk in 256 MiB extents | After: 176 GiB in 1 GiB extents, two runs | The same with flash |
+|---|---|---|---|
+| MB/s per healthy disk | 14.9 | 16.6; 17.2 | 18.4; 19.2 |
+| Elapsed / limit (s) | 99 / 51 | 392 / 230; 379 / 227 | 354 / 211; 340 / 209 |
+| Sources' reads: half of the disks, 90%, the last (s) | 72, 83, 89 | 346, 364, 379; 335, 354, 367 | 312, 333, 343; 298, 318, 332 |
+| Writes | 76, 84, 89 | 352, 369, 379; 342, 356, 367 | 319, 338, 343; 306, 326, 332 |
+| Read-backs | 86, 92, 99 | 377, 384, 392; 364, 372, 380 | 342, 347, 354; 328, 335, 340 |
+| Until 90% had finished, % of the disks' time: reads of copies | 12.0 | 12.6; 12.9 | 13.9; 14.3 |
+| Their writes | 11.7 | 12.4; 12.7 | 13.9; 14.2 |
+| Read-backs | 11.5 | 12.4; 12.6 | 13.8; 14.1 |
+| Client reads | 27.9 | 29.6; 28.9 | 30.2; 29.5 |
+| Seeks back to a copy | 14.7 | 16.7; 16.5 | 17.3; 17.2 |
+| Seeks between copies | 4.1 | 2.8; 2.9 | 3.1; 3.2 |
+| Log | 5.2 | 5.2; 5.2 | 0 |
+| Destaging, flushes and commits | 5.4 | 5.0; 5.0 | 4.1; 4.2 |
+| Scrubbing | 0.7 | 0.2; 0.3 | 0.2; 0.2 |
+| Idle: waiting for a peer | 4.5 | 1.2; 1.2 | 1.5; 1.2 |
+| For the processor | 1.2 | 1.4; 1.3 | 1.6; 1.5 |
+| Without copies | 1.0 | 0.3; 0.4 | 0.3; 0.5 |
+| Read / write p99 before (ms) | 27 / 42 | 27 / 45; 27 / 45 | 27 / 3.1; 27 / 3.1 |
+| In the storm | 34 / 52 | 36 / 49; 34 / 48 | 35 / 16; 34 / 13 |
 
-The last tenth of the disks had hosted the write log for 13.5 s, against a mean of 5.2 s, and had received 16% more data than the mean.
+The columns differ in size and in the benchmark's image too, so their difference is not the gain of the changes. Afterwards, the last tenth of the disks are those that received 9% to 17% more data than the mean.
+Their log time and client load are the mean, and the tail from 90% to the last is 2% of the drain.
+
+Before, the last tenth of the disks had hosted the write log for 13.5 s, against a mean of 5.2 s, and had received 16% more data than the mean.
 At 0.4 of the load, disks waited for peers for 12% of the time. Transfers took 32% of a disk in the first 10 s and 40% in the last ones: until its first extent is complete,
 a target has no read-back, which is the only work that needs no peer.
 
@@ -43,7 +55,7 @@ Single runs in MB/s per healthy disk to the last cutover. Those marked † ran a
 
 | Change | Without | With | Conditions |
 |---|---|---|---|
-| A log host leaves after 4 to 5 s instead of 15, and a copy changes its source for a smaller gain | 14.9 | 16.0 | As in the table. The last disks then had the mean log time. |
+| A log host leaves after 5 s instead of 15 (now 4 s, and only beside planned copies), and a copy changes its source for a smaller gain | 14.9 | 16.0 | As in the table. The last disks then had the mean log time. |
 | Read-back during the copy | 20.7 | 21.7 | † 60 disks, load 0.4, 512 MiB extents. Waiting for peers fell from 7.8% to 4.8%. |
 | Targets are compared in eighths of an extent instead of whole ones | 350 s | 340 s | Only in the model below |
 | A large copy begins with 1 MiB, so that its target can log writes sooner | 3.2 | 1.3 | The write p99 of the first 10 s over its limit, with flash on 30 disks. Two runs on a saturated host, which also differ in the other changes. |
@@ -75,5 +87,12 @@ A repair does not use it, because the missing copy is more urgent than the cutov
 
 ## What stands in the way
 
-Each client read that interrupts a copy costs a second seek, and a longer wait for it exceeds the p99 limit. With those seeks, about 44% of a disk remains for transfers at the reference load,
-or 47% with flash: 21 and 22 MB/s. The limit above, 29 to 31 MB/s, assumes that they are free.
+The drain takes 1.6 to 1.7 times the limit, and disks are idle for 3% of it. Each client read that interrupts a copy costs a second seek, 17% of a disk, and a longer wait for it raises a p99 that is already above its limit.
+Transfers get 39% of a disk, or 44% with flash, where the targets need about 41% and 45%.
+
+Client reads took 29% to 30% of a disk, against 26.6% on 30 disks, where the same load with flash drained 20.2 MB/s (one run of 59 s). A guess is that two clusters on one machine cancel tied reads late. A run of one cluster alone
+would show that, and whether the write p99 of 13 to 16 ms with flash comes from the processors or from the tables of 1 GiB extents: it was 4.6 ms on emulated drives with 64 MiB extents.
+The small first batch did not fix the first 10 s at full size, where the write p99 with flash is still four times its limit.
+
+The comparison with Ceph has only evacstore's side. Two Ceph clusters, one with `bluestore_prefer_deferred_size_hdd` at 128 KiB, were started beside it, and both failed with `EAGAIN` while they created their OSDs.
+On a saturated host (load average 100 and more), evacstore drained those drives at 8.1 MB/s instead of 17.6.
