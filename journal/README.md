@@ -165,5 +165,6 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [The independent check of release 0.4](release-0.4-check.md)
 - [Review of the tests that changed since release 0.2](review-of-changed-tests.md)
 - [Review of the limits that release 0.2 stated](review-of-stated-limits.md)
+- [Seeds and planted bugs of release 0.4](simulation-of-0.4.md)
 - [Planted bugs that the tests of 0.3 missed](planted-bugs-in-0.3.md)
 - [Check of the last changes of release 0.4](release-0.4-newest-changes-check.md)
