@@ -8,8 +8,8 @@ The seeds ran while fixes landed: 9,600 on 25699225, which has the release's sou
 | Seeds from | Count | A write exceeded 0.3 s | Also without long requests | Other failures |
 |---|---|---|---|---|
 | 30,000,000 | 14,600 | 37 | 4 | 2 |
-| 520,000,016 and 530,000,000: write log | 10,200 | 94 | 7 | 4 |
-| 780,000,000: flash | 7,200 | 46 | 3 | 7 |
+| 520,000,016 and 530,000,000: write log | 10,200 | 94 | 8 | 3 |
+| 780,000,000: flash | 7,200 | 46 | 2 | 8 |
 | 1,030,000,000: long outages | 1,200 | 4 | 0 | 0 |
 | 1,530,000,000 and 1,780,000,000: both | 2,400 | 31 | 6 | 1 |
 
