@@ -6,7 +6,7 @@ namespace evac::simulation::early_read_back_test {
 namespace {
 
 constexpr uint32_t kBlockCount = 2048;
-constexpr uint8_t kFirstValue = 7;
+constexpr uint8_t kMarkedValue = 7;
 
 class EarlyReadBackTest : public ScriptedExtentTest {
  protected:
@@ -16,16 +16,16 @@ class EarlyReadBackTest : public ScriptedExtentTest {
     script_timeout = 10min;
   }
 
-  /// Drains a member of an extent whose first block alone has kFirstValue, and returns the target.
-  /// No controller runs from then on, and the sources are slow.
-  Task<Result<DiskId>> start_move(VolumeClient& client) {
+  /// Drains a member of an extent that has kMarkedValue only at `marked_index`, and returns the
+  /// target. No controller runs from then on, and the sources are slow.
+  Task<Result<DiskId>> start_move(VolumeClient& client, uint32_t marked_index = 0) {
     extent = {EVAC_CO_TRY(co_await create_volume(client, "volume", kBlockCount * kBlockSize)).id,
               0};
     entry = *map.find_entry(extent);
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
     for (uint64_t index = 0; index < kBlockCount; ++index) {
-      EVAC_CO_TRY(
-          co_await volume->write(index * kBlockSize, make_block(index == 0 ? kFirstValue : 1)));
+      EVAC_CO_TRY(co_await volume->write(index * kBlockSize,
+                                         make_block(index == marked_index ? kMarkedValue : 1)));
     }
     EVAC_CO_TRY(co_await client.get_controllers().call(
         ChangeDisksRequest{DiskAction::drain, {entry.current[0]}}));
@@ -43,22 +43,25 @@ class EarlyReadBackTest : public ScriptedExtentTest {
                                            .preferred_source = entry.current[1]});
   }
 
-  Task<Result<void>> expect_intact_copy(VolumeClient& client, DiskId target) {
+  Task<Result<void>> expect_intact_copy(VolumeClient& client, DiskId target, uint32_t index = 0) {
     while (!EVAC_CO_TRY(co_await poll_target(client, target)).is_complete) {
     }
-    EXPECT_TRUE(EVAC_CO_TRY(co_await read_replica(client, target)).has_content);
+    EXPECT_TRUE(EVAC_CO_TRY(co_await call_replica(client, target, Generation::none,
+                                                  ReadBlockRequest{.index = index}))
+                    .has_content);
     co_return {};
   }
 };
 
 TEST_F(EarlyReadBackTest, ReplacesADamagedCopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const DiskId target = EVAC_CO_TRY(co_await start_move(client));
-    while (find_pages(target, kFirstValue).empty()) {
+    constexpr uint32_t kIndexInFirstPass = kBlockCount / 4;
+    const DiskId target = EVAC_CO_TRY(co_await start_move(client, kIndexInFirstPass));
+    while (find_pages(target, kMarkedValue).empty()) {
       EXPECT_EQ(EVAC_CO_TRY(co_await poll_target(client, target)).read_back_block_count, 0);
     }
-    corrupt_blocks(target, kFirstValue);
-    co_return co_await expect_intact_copy(client, target);
+    corrupt_blocks(target, kMarkedValue);
+    co_return co_await expect_intact_copy(client, target, kIndexInFirstPass);
   });
 }
 
