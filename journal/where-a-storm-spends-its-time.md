@@ -96,3 +96,8 @@ The small first batch did not fix the first 10 s at full size, where the write p
 
 The comparison with Ceph has only evacstore's side. Two Ceph clusters, one with `bluestore_prefer_deferred_size_hdd` at 128 KiB, were started beside it, and both failed with `EAGAIN` while they created their OSDs.
 On a saturated host (load average 100 and more), evacstore drained those drives at 8.1 MB/s instead of 17.6.
+
+## Beside Ceph
+
+Two Ceph clusters at once failed with `EAGAIN`, because one takes 58,368 of the 65,536 requests of `fs.aio-max-nr`. One at a time, [evacstore copied](../docs/reference/performance.md#emulated-drives)
+2.05 and 1.88 times as fast as Ceph with its defaults. Three earlier runs of that Ceph gave 8.7 to 10.5 MB/s, at a p99 of 203 to 243 / 395 to 449 ms. Deferring its writes made it slower.
