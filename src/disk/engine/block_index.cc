@@ -152,8 +152,8 @@ VersionChain BlockIndex::get_chain(BlockKey key) const {
   return chain;
 }
 
-void BlockIndex::apply_layer_change(ExtentId extent, const LayerChange& change) {
-  const BlockKey key{extent, change.index};
+void BlockIndex::apply_layer_changes(ExtentId extent, std::span<const LayerChange> changes) {
+  const BlockKey key{extent, changes.back().index};
   const VersionChain previous = get_chain(key);
   const auto decode_record = [&](const LayerRecord& record) {
     StoredVersion stored = record.decode();
@@ -162,22 +162,26 @@ void BlockIndex::apply_layer_change(ExtentId extent, const LayerChange& change) 
     return stored;
   };
   VersionChain retained = layers_.get_retained_versions(key);
-  const auto erased = std::ranges::remove_if(retained, [&](const StoredVersion& stored) {
-    return (change.first_erased_layer <= stored.layer && stored.layer < change.end_erased_layer) ||
-           std::ranges::count(change.retained, stored.layer, &LayerRecord::layer) > 0;
-  });
-  retained.erase(erased.begin(), erased.end());
-  for (const LayerRecord& record : change.retained) {
-    retained.insert(std::ranges::upper_bound(retained, record.layer, {}, &StoredVersion::layer),
-                    decode_record(record));
+  for (const LayerChange& change : changes) {
+    const auto erased = std::ranges::remove_if(retained, [&](const StoredVersion& stored) {
+      return (change.first_erased_layer <= stored.layer &&
+              stored.layer < change.end_erased_layer) ||
+             std::ranges::count(change.retained, stored.layer, &LayerRecord::layer) > 0;
+    });
+    retained.erase(erased.begin(), erased.end());
+    for (const LayerRecord& record : change.retained) {
+      retained.insert(std::ranges::upper_bound(retained, record.layer, {}, &StoredVersion::layer),
+                      decode_record(record));
+    }
   }
+  const std::optional<LayerRecord>& head_record = changes.back().head;
   const StoredVersion previous_head = get_head(key);
-  StoredVersion head = change.head ? decode_record(*change.head) : previous_head;
+  StoredVersion head = head_record ? decode_record(*head_record) : previous_head;
   if (retained.empty() && !head.entry.has_data() && head.entry.version <= get_floor(extent)) {
     head = {};
   }
   layers_.set_block(key, previous_head, head, retained);
-  if (change.head) set_head(key, head);
+  if (head_record) set_head(key, head);
 }
 
 void BlockIndex::merge_head_layers(BlockKey first, HeadLayerGroup::Layers layers) {

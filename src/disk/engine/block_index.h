@@ -54,8 +54,9 @@ class BlockIndex {
   /// Returns zeros at the floor if the block has no record up to the limit.
   StoredVersion get_version(VersionKey key) const;
   VersionChain get_chain(BlockKey key) const;
-  /// A record that keeps its slot keeps its corrupt mark.
-  void apply_layer_change(ExtentId extent, const LayerChange& change);
+  /// A record that keeps its slot keeps its corrupt mark. Precondition: `changes` belong to one
+  /// block, and only the last one has a head.
+  void apply_layer_changes(ExtentId extent, std::span<const LayerChange> changes);
   /// Sets the head layers of those blocks of the group at `first` that have an entry.
   void merge_head_layers(BlockKey first, HeadLayerGroup::Layers layers);
   void set_version_corrupt(VersionKey key, bool is_corrupt);

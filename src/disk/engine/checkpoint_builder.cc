@@ -3,11 +3,6 @@
 namespace evac::store {
 namespace {
 
-/// A LayerRecord takes up to twice the bytes of a JournalEntry.
-constexpr size_t kMaximumLayerRecords = kMaximumRecordEntries / 2;
-/// A record of head layers ends with the group that reaches this size.
-constexpr size_t kHeadLayerRecordSize = 200;
-
 /// Returns a record of `type` with the next elements of `values` that belong to one volume.
 template <typename Value>
 std::optional<JournalRecord> make_volume_record(RecordType type,

@@ -107,6 +107,13 @@ struct LogState {
 /// These limits keep a record at about 512 bytes, which bounds the unused end of a page.
 inline constexpr size_t kMaximumRecordEntries = 16;
 inline constexpr size_t kMaximumChunkSize = 320;
+/// The changes, and the retained records, of one journal record. A LayerRecord takes up to twice
+/// the bytes of a JournalEntry.
+inline constexpr size_t kMaximumLayerRecords = kMaximumRecordEntries / 2;
+/// A record of head layers ends with the group that reaches this size.
+inline constexpr size_t kHeadLayerRecordSize = 200;
+/// Also keeps a CommitPosition within a RuntimeFile.
+inline constexpr size_t kMaximumBindingCount = 6;
 
 struct ValueChunk {
   /// Only in the first chunk.

@@ -1,7 +1,31 @@
 #include "disk/engine/journal_page.h"
 
+#include "base/encoded_size.h"
+#include "disk/engine/record_store.h"
+
 namespace evac::store {
 namespace {
+
+/// True if a page holds a record whose vectors and strings have `element_bytes`.
+consteval bool fits_page(size_t element_bytes) {
+  return get_fixed_size_bound<uint16_t>() + get_fixed_size_bound<JournalRecord>() + element_bytes <=
+         kRecordCapacity;
+}
+
+// The largest record of each kind. JournalWriter::append_record cannot refuse one.
+static_assert(fits_page(kMaximumRecordEntries *
+                        (get_fixed_size_bound<JournalEntry>() +
+                         get_fixed_size_bound<SlotVersion>() + get_fixed_size_bound<TrimRange>() +
+                         get_fixed_size_bound<JournalJoin>())));
+static_assert(fits_page(RecordStore::kMaximumKeySize + kMaximumChunkSize));
+static_assert(fits_page(kMaximumBindingCount * get_fixed_size_bound<LogBinding>()));
+static_assert(fits_page(kMaximumLayerRecords * (get_fixed_size_bound<LayerChange>() +
+                                                get_fixed_size_bound<LayerRecord>())));
+// A packed group has a header, and for each block at most an entry and a row of its table.
+static_assert(fits_page((EntryGroup::kSize + 2) * (sizeof(IndexEntry) + sizeof(uint64_t))));
+static_assert(fits_page(kMaximumRecordEntries * get_fixed_size_bound<PackedLayers>() +
+                        kHeadLayerRecordSize +
+                        EntryGroup::kSize * (1 + get_fixed_size_bound<Layer>())));
 
 /// The length prefix lets tagged fields follow the item.
 template <typename T>

@@ -145,7 +145,7 @@ bool RecordReplay::apply_layer_changes(const JournalRecord& record) {
         (change.head && !is_valid(*change.head))) {
       return false;
     }
-    state_.index.apply_layer_change(record.extent, change);
+    state_.index.apply_layer_changes(record.extent, {&change, 1});
     return true;
   });
 }

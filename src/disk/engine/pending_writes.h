@@ -19,8 +19,8 @@ struct SlotClaim {
 
 /// A change of a block that has or gets layers.
 struct LayeredWrite {
-  LayerChange change;
-  /// The block's records after it.
+  std::vector<LayerChange> changes;
+  /// The block's records after them.
   VersionChain chain;
 };
 

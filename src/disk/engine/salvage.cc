@@ -138,8 +138,8 @@ class Salvage {
       const VersionChain previous = state_.index.get_chain(key.block);
       VersionChain chain = previous;
       insert_version(chain, {header->layer, {header->version, slot}});
-      state_.index.apply_layer_change(key.block.extent,
-                                      make_layer_change(key.block.index, previous, chain));
+      state_.index.apply_layer_changes(key.block.extent,
+                                       make_layer_changes(key.block.index, previous, chain));
       // Otherwise the retry of a write that a crash tore would be acknowledged without being
       // stored.
       state_.index.set_version_corrupt(key, !is_intact);

@@ -49,25 +49,33 @@ void erase_leading_trims(VersionChain& chain, Version floor) {
               }));
 }
 
-LayerChange make_layer_change(uint32_t index, const VersionChain& previous,
-                              const VersionChain& next) {
+std::vector<LayerChange> make_layer_changes(uint32_t index, const VersionChain& previous,
+                                            const VersionChain& next) {
   std::span<const StoredVersion> erased = get_retained_versions(previous);
   std::span<const StoredVersion> added = get_retained_versions(next);
-  while (!erased.empty() && !added.empty() && erased.front().is_same_record(added.front())) {
-    erased = erased.subspan(1);
-    added = added.subspan(1);
+  std::vector<LayerChange> changes;
+  bool is_in_run = false;
+  while (!erased.empty() || !added.empty()) {
+    if (!erased.empty() && !added.empty() && erased.front().is_same_record(added.front())) {
+      erased = erased.subspan(1);
+      added = added.subspan(1);
+      is_in_run = false;
+      continue;
+    }
+    if (!std::exchange(is_in_run, true)) changes.push_back({.index = index});
+    LayerChange& change = changes.back();
+    if (erased.empty() || (!added.empty() && added.front().layer < erased.front().layer)) {
+      change.retained.push_back(LayerRecord::encode(added.front()));
+      added = added.subspan(1);
+    } else {
+      if (change.end_erased_layer == Layer::base) change.first_erased_layer = erased.front().layer;
+      change.end_erased_layer = Layer{std::to_underlying(erased.front().layer) + 1};
+      erased = erased.subspan(1);
+    }
   }
-  while (!erased.empty() && !added.empty() && erased.back().is_same_record(added.back())) {
-    erased = erased.first(erased.size() - 1);
-    added = added.first(added.size() - 1);
-  }
-  LayerChange change{.index = index, .head = encode_head(next)};
-  if (!erased.empty()) {
-    change.first_erased_layer = erased.front().layer;
-    change.end_erased_layer = Layer{std::to_underlying(erased.back().layer) + 1};
-  }
-  for (const StoredVersion& stored : added) change.retained.push_back(LayerRecord::encode(stored));
-  return change;
+  if (changes.empty()) changes.push_back({.index = index});
+  changes.back().head = encode_head(next);
+  return changes;
 }
 
 }  // namespace evac::store

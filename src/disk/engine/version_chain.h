@@ -70,9 +70,11 @@ struct LayerChange {
   std::optional<LayerRecord> head;
 };
 
-/// Returns the change that turns `previous` into `next`.
-LayerChange make_layer_change(uint32_t index, const VersionChain& previous,
-                              const VersionChain& next);
+/// Returns the changes that turn `previous` into `next`: one for each run of retained records that
+/// differ, so that none repeats an unchanged record. The last one sets the head. The chain is valid
+/// after each of them, so they need not become durable together.
+std::vector<LayerChange> make_layer_changes(uint32_t index, const VersionChain& previous,
+                                            const VersionChain& next);
 
 inline std::span<const StoredVersion> get_retained_versions(const VersionChain& chain) {
   return {chain.data(), chain.empty() ? 0 : chain.size() - 1};

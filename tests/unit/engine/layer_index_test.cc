@@ -44,13 +44,57 @@ TEST(LayerIndexTest, HeadsOfOneLayerTakeUnderOneByteEachInACheckpoint) {
   for (uint32_t index = 0; index < kBlockCount; ++index) {
     const IndexEntry entry{{1, index + 1}, index};
     plain.set_entry({extent, index}, entry);
-    layered.apply_layer_change(extent,
-                               make_layer_change(index, {}, {{Layer{kRebuiltRevision}, entry}}));
+    layered.apply_layer_changes(extent,
+                                make_layer_changes(index, {}, {{Layer{kRebuiltRevision}, entry}}));
   }
   EXPECT_EQ(layered.get_block_info({extent, 777}).layer, Layer{kRebuiltRevision});
   EXPECT_LT(layered.get_checkpoint_size(), plain.get_checkpoint_size() + kBlockCount / 2);
   layered.erase_extent(extent);
   EXPECT_EQ(layered.get_checkpoint_size(), 0);
+}
+
+/// A crash can leave any prefix of the changes.
+TEST(LayerIndexTest, EveryPrefixOfChangesGivesEachSnapshotItsPreviousOrNextVersion) {
+  constexpr uint64_t kLayerCount = 24;
+  const BlockKey key{{VolumeId{1}}};
+  Random random(1);
+  size_t maximum_change_count = 0;
+  for (uint32_t round = 0; round < 2000; ++round) {
+    VersionChain previous;
+    VolumeLayers layers{Layer{kLayerCount}};
+    for (uint32_t layer = 0; layer < kLayerCount; ++layer) {
+      if (random.draw_below(4) != 0)
+        previous.push_back({Layer{layer}, {{1, 2 * layer + 2}, layer}});
+      if (random.draw_below(2) != 0) layers.boundaries.push_back({Layer{layer}});
+    }
+    const uint64_t layer = random.draw_below(kLayerCount + 1);
+    const Version version{1, 2 * (layer + random.draw_below(3)) + 3};
+    VersionChain next = previous;
+    insert_version(next, {Layer{layer}, {version, kLayerCount}});
+    erase_unneeded_versions(next, layers, version);
+
+    BlockIndex index;
+    index.apply_layer_changes(key.extent, make_layer_changes(key.index, {}, previous));
+    const std::vector<LayerChange> changes = make_layer_changes(key.index, previous, next);
+    maximum_change_count = std::max(maximum_change_count, changes.size());
+    layers.boundaries.push_back({layers.head});
+    for (const LayerChange& change : changes) {
+      EXPECT_LE(change.retained.size(), 1);
+      index.apply_layer_changes(key.extent, {&change, 1});
+      const VersionChain chain = index.get_chain(key);
+      const auto is_write_applied = std::ranges::any_of(
+          chain, [&](const auto& stored) { return stored.entry.version == version; });
+      for (const Boundary& boundary : layers.boundaries) {
+        const StoredVersion* const expected =
+            find_version(is_write_applied ? next : previous, boundary.limit);
+        ASSERT_EQ(index.get_version({key, boundary.limit}).entry.version,
+                  expected != nullptr ? expected->entry.version : Version{})
+            << "round=" << round;
+      }
+    }
+    ASSERT_TRUE(std::ranges::equal(index.get_chain(key), next, &StoredVersion::is_same_record));
+  }
+  EXPECT_GT(maximum_change_count, 4);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "disk/engine/log/frame_format.h"
 #include "support/journal_damage.h"
 #include "support/logged_server.h"
@@ -19,7 +21,9 @@ Block make_layered_block(uint32_t index, uint64_t layer, uint64_t counter, bool 
 
 class LayerTest : public testing::Test, protected StoreFixture {
  protected:
-  LayerTest() : StoreFixture(8 * kMiB, 128) { EVAC_CHECK(reopen().has_value()); }
+  explicit LayerTest(uint64_t disk_size = 8 * kMiB) : StoreFixture(disk_size, 128) {
+    EVAC_CHECK(reopen().has_value());
+  }
 
   void write_records(const Records& records) {
     for (const auto& [layer, counter] : records) {
@@ -149,6 +153,59 @@ TEST_F(LayerTest, ReclaimsOnlyWhatNoPresentOrFutureSnapshotReads) {
   ASSERT_TRUE(runtime.run(store->reclaim_versions(extent_)));
   expect_durable_records({{2, 2}, {8, 5}, {9, 6}});
   EXPECT_EQ(count_used_blocks(), 3);
+}
+
+/// One block has a version for each of 256 snapshots, in layers that take 8 bytes each.
+class LongChainTest : public LayerTest {
+ protected:
+  static constexpr uint64_t kFirstLayer = uint64_t{1} << 51U;
+  static constexpr uint64_t kHeadLayer = kFirstLayer + kMaximumBoundaryCount;
+
+  LongChainTest() : LayerTest(32 * kMiB) {
+    for (uint64_t layer = kFirstLayer; layer <= kHeadLayer; ++layer) {
+      records_.emplace_back(layer, layer);
+    }
+    write_records(records_);
+  }
+
+  /// Removes the boundaries, and the expected records, whose index satisfies `is_deleted`.
+  void delete_snapshots(const auto& is_deleted) {
+    std::erase_if(records_, [&](const auto& record) {
+      return record.first != kHeadLayer && is_deleted(record.first - kFirstLayer);
+    });
+    std::vector<uint64_t> limits;
+    for (const auto& [layer, counter] : records_) {
+      if (layer != kHeadLayer) limits.push_back(layer);
+    }
+    set_layers(kHeadLayer, limits);
+  }
+
+  Records records_;
+};
+
+TEST_F(LongChainTest, ReclaimsBothEnds) {
+  delete_snapshots([](uint64_t index) { return index == 0 || index == 254; });
+  ASSERT_TRUE(runtime.run(store->reclaim_versions(extent_)));
+  expect_durable_records(records_);
+  EXPECT_EQ(count_used_blocks(), 255);
+}
+
+TEST_F(LongChainTest, WriteInNewLayerErasesOldestVersion) {
+  std::vector<uint64_t> limits(kMaximumBoundaryCount);
+  std::iota(limits.begin(), limits.end(), kFirstLayer + 1);
+  set_layers(kHeadLayer + 1, limits);
+  records_.erase(records_.begin());
+  records_.emplace_back(kHeadLayer + 1, kHeadLayer + 1);
+  write_records({records_.back()});
+  expect_durable_records(records_);
+}
+
+TEST_F(LongChainTest, WriteErasesEveryOtherVersion) {
+  delete_snapshots([](uint64_t index) { return index % 2 == 0; });
+  ++records_.back().second;
+  write_records({records_.back()});
+  expect_durable_records(records_);
+  EXPECT_EQ(count_used_blocks(), 129);
 }
 
 TEST_F(LayerTest, FullDiskAcceptsAnOverwriteThatNoSnapshotSeparates) {

@@ -3,12 +3,6 @@
 #include "disk/engine/log/log_ring.h"
 
 namespace evac::store {
-namespace {
-
-/// Keeps a CommitPosition within a RuntimeFile.
-constexpr size_t kMaximumBindingCount = 6;
-
-}  // namespace
 
 LogBindings::LogBindings(const Layout& layout, Metadata& metadata, WriteLog* log)
     : layout_(layout), metadata_(metadata), log_(log) {
