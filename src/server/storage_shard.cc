@@ -40,24 +40,27 @@ class ShardInstance {
         options_(options),
         has_write_log_(context.write_log != nullptr),
         shard_(network, options.controllers, context.process_id),
-        service_(shard_, server_),
-        metadata_service_(shard_, server_),
-        registrar_(shard_, server_, context, options, added_paths) {
+        service_(shard_, *server_),
+        metadata_service_(shard_, *server_),
+        registrar_(shard_, *server_, context, options, added_paths) {
     shard_.resolution_timing = options.resolution_timing;
     if (context.certificates != nullptr) {
       shard_.addresses.emplace();
-      add_witness_service(*context.certificates, server_);
+      add_witness_service(*context.certificates, *server_);
     }
     if (context.server_group != nullptr)
-      server_.join_group(*context.server_group, options.shard_index);
+      server_->join_group(*context.server_group, options.shard_index);
   }
+  ShardInstance(const ShardInstance&) = delete;
+  /// Cancels the requests in progress before the services that they use are destroyed.
+  ~ShardInstance() { server_.reset(); }
 
   /// Succeeds when the shard has to register again.
   Task<Result<void>> run() {
-    server_.set_body_limit(get_maximum_body_size);
-    add_inventory_service(shard_, server_);
-    add_volume_space_service(shard_, server_);
-    server_.start(EVAC_CO_TRY(network_.listen(options_.listen_address)));
+    server_->set_body_limit(get_maximum_body_size);
+    add_inventory_service(shard_, *server_);
+    add_volume_space_service(shard_, *server_);
+    server_->start(EVAC_CO_TRY(network_.listen(options_.listen_address)));
     EVAC_CO_TRY(co_await registrar_.start());
 
     Signal revoked;
@@ -89,11 +92,11 @@ class ShardInstance {
   const ShardOptions& options_;
   const bool has_write_log_;
   ShardState shard_;
-  RpcServer server_;
+  std::optional<RpcServer> server_{std::in_place};
   ReplicaService service_;
   MetadataService metadata_service_;
   DiskRegistrar registrar_;
-  AuditForwarder audit_{shard_.controllers, server_};
+  AuditForwarder audit_{shard_.controllers, *server_};
 };
 
 }  // namespace

@@ -174,6 +174,29 @@ TEST_P(DiskIdentityTest, ADiskThatHangsWhileOpeningStaysOfflineAlone) {
   });
 }
 
+TEST_P(DiskIdentityTest, RegistersAgainWhileAnAdditionWaitsForAHungDisk) {
+  run_with_volume([&](VolumeClient& client) -> Task<Result<void>> {
+    DiskSlot& added = slots.emplace_back(0, "/dev/sdq", std::make_shared<MemoryDisk>(64 * kMiB));
+    cluster.inject_faults(added, {.hang = Hang()});
+    std::optional<Result<AddDiskRequest::Response>> addition;
+    TaskScope tasks;
+    tasks.spawn(internal::store_result(add_disk(client, added), addition));
+    // The identification times out during the pause, and the request notices it a second later.
+    co_await sleep_for(kIdentificationTimeout / 2);
+    cluster.get_servers()[0].pause_process();
+    co_await sleep_for(kIdentificationTimeout);
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::mark_failed, {ids[0], ids[1]}}));
+    cluster.get_servers()[0].resume_process();
+    co_await sleep_for(kSettleTime);
+    EXPECT_FALSE(addition.value());
+    cluster.inject_faults(added, {.heal = true});
+    const DiskId id = EVAC_CO_TRY(co_await add_disk(client, added)).disk;
+    EXPECT_TRUE(map.find_disk(id)->is_online());
+    co_return {};
+  });
+}
+
 TEST_P(DiskIdentityTest, MarksAReplacedDiskAsFailedOnceAHungPathHasBeenRead) {
   run_with_volume([&](VolumeClient& /*client*/) -> Task<Result<void>> {
     const DiskId replaced_disk = get_record(1).id;
