@@ -4,6 +4,7 @@
 
 #include "config/credentials.h"
 #include "config/installed_revocations.h"
+#include "config/json_depth.h"
 #include "config/map_key_file.h"
 #include "roles/role_config.h"
 
@@ -13,7 +14,6 @@ namespace {
 using nlohmann::json;
 
 constexpr int kBundleFormat = 1;
-constexpr int kMaximumDepth = 8;
 
 }  // namespace
 
@@ -41,8 +41,8 @@ std::string format_bundle(const Bundle& bundle) {
 }
 
 Result<Bundle> parse_bundle(std::string_view text) try {
-  const json document = json::parse(
-      text, [](int depth, json::parse_event_t, json&) { return depth < kMaximumDepth; });
+  EVAC_TRY(check_json_depth(text));
+  const json document = json::parse(text);
   if (document.at("format") != kBundleFormat) {
     return make_error(ErrorCode::invalid_argument, "the bundle has format={:.20}, expected {}",
                       document.at("format").dump(), kBundleFormat);

@@ -174,10 +174,15 @@ def remove_base_reference(path):
     manifest.write_text(json.dumps(json.loads(manifest.read_text()) | {"base_uuid": None}))
 
 
+def nest_manifest_format(path):
+    arrays = "[" * 200000 + "]" * 200000
+    path.with_suffix(".json").write_text(f'{{"chunk_bytes": 0, "format": {arrays}}}')
+
+
 @pytest.mark.parametrize("position, damage_file", [
     (0, flip_last_byte), (1, flip_last_byte), (0, Path.unlink), (1, remove_base_reference),
     (0, lambda path: path.write_bytes(path.read_bytes()[:-BLOCK_SIZE])),
-    (0, lambda path: path.with_suffix(".json").write_text("{}")),
+    (0, lambda path: path.with_suffix(".json").write_text("{}")), (1, nest_manifest_format),
 ])
 def test_damaged_chain_is_reported_and_never_restores(module_cluster, tmp_path, position,
                                                       damage_file):

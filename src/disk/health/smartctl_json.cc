@@ -6,12 +6,12 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "config/json_depth.h"
+
 namespace evac {
 namespace {
 
 using Json = nlohmann::json;
-
-constexpr int kMaximumDepth = 32;
 
 /// Returns null if a key of `path` is absent.
 const Json& find_value(const Json& root, std::initializer_list<const char*> path) {
@@ -255,13 +255,6 @@ SmartctlReport read_report(const Json& root) {
   return report;
 }
 
-bool check_depth(int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-  if (depth > kMaximumDepth) {
-    throw std::invalid_argument(fmt::format("nesting exceeds maximum_depth={}", kMaximumDepth));
-  }
-  return true;
-}
-
 /// smartctl 7.1 and 7.2 print this label before the document of some SAS drives.
 std::string_view remove_label(std::string_view text) {
   constexpr std::string_view kLabel = "Pending defect count:";
@@ -283,8 +276,9 @@ Result<SmartctlReport> parse_smartctl_json(std::string_view text) {
     return make_error(ErrorCode::invalid_argument, "smartctl JSON exceeds maximum_bytes={}",
                       kMaximumSmartctlBytes);
   }
+  EVAC_TRY(check_json_depth(remove_label(text)));
   try {
-    const Json root = Json::parse(remove_label(text), check_depth);
+    const Json root = Json::parse(remove_label(text));
     if (!root.is_object()) throw std::invalid_argument("the document is not an object");
     return read_report(root);
   } catch (const std::exception& error) {

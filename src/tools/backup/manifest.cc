@@ -3,6 +3,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "config/json_depth.h"
 #include "config/text_file.h"
 #include "nbd/export_name.h"
 
@@ -46,6 +47,7 @@ Result<BackupManifest> convert_manifest(const nlohmann::json& document) {
 }
 
 Result<BackupManifest> parse_manifest(const std::string& text) {
+  EVAC_TRY(check_json_depth(text));
   try {
     return convert_manifest(nlohmann::json::parse(text));
   } catch (const nlohmann::json::exception& error) {

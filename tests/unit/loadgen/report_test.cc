@@ -25,6 +25,12 @@ Result<Report> load_text(const std::string& text) {
   return load_report(path);
 }
 
+TEST(ReportTest, RefusesDeepNesting) {
+  const Result<Report> report =
+      load_text(R"({"format":)" + std::string(200000, '[') + std::string(200000, ']') + "}");
+  EXPECT_THAT(report.error().message, testing::HasSubstr("maximum_depth"));
+}
+
 TEST(ReportTest, SurvivesJsonRoundTrip) {
   Report report = make_report(1234567ns);
   report.intervals[kStartTime].error_count = 2;
