@@ -32,7 +32,8 @@ struct WriteGate {
   /// Awaited right before each block is written. It never completes if the request was abandoned.
   std::function<Task<void>()> hold_abandoned_write;
   /// Optional. Returns true if the peer still had its connection open at some time after the call.
-  /// Only then does its session supersede a later session of the same client.
+  /// Only then does its session supersede a later session of the same client, and only then is a
+  /// request to a shared volume sent, after the reservation of its versions.
   std::function<Task<bool>()> probe_peer;
 };
 
@@ -75,7 +76,7 @@ class Volume {
   virtual Task<Result<void>> write(uint64_t offset, Buffer data) = 0;
   /// Like a write of zeros, but whole blocks release their space. Also implements trim.
   virtual Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) = 0;
-  /// Does what the first write needs, including all calls of `WriteGate::probe_peer`.
+  /// Does what the first write needs. On an ordinary volume, no write probes the peer afterwards.
   virtual Task<Result<void>> acquire_writer() { return write_zeroes(0, 0); }
   /// Describes a non-empty prefix of the range.
   virtual Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,

@@ -30,7 +30,8 @@ class WriteOrder : public ListHook {
   PeerProbe& get_peer_probe() { return peer_probe_; }
 
   /// Runs `write` to `volume` after the overlapping writes that other connections have begun. Fails
-  /// instead if the client can have closed this connection before it sent one of those.
+  /// instead if the client can have closed this connection before it sent one of those. A shared
+  /// volume orders its writes itself, with `WriteGate::probe_peer`.
   Task<Result<void>> run_write(Volume& volume, uint64_t offset, uint64_t length,
                                Task<Result<void>> write);
   /// Precedes a read. On an ordinary volume, waits for each overlapping write of the client's other
@@ -104,7 +105,7 @@ class WriteOrder : public ListHook {
   MarkMap foreign_reads_;
   /// The socket was open after the siblings' reads up to this sequence number had begun.
   uint64_t confirmed_read_number_ = 0;
-  /// When the first write was ready to start; for a shared volume, the latest.
+  /// When the first write was ready to start.
   PeerProbe::Mark start_mark_ = 0;
   Result<void> reported_error_;
   std::function<bool()> has_peer_shut_down_ = [] { return false; };

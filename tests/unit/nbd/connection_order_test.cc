@@ -321,7 +321,7 @@ TEST_F(ConnectionOrderTest, PayloadOfCancelledWriteCountsUntilItIsFreed) {
   EXPECT_TRUE(budget->try_acquire(kConnectionMemoryLimit));
 }
 
-TEST(WriteOrderTest, ProbesBeforeWritesThatCanFollowOneThroughAnotherGateway) {
+TEST(WriteOrderTest, ProbesBeforeTheFirstWriteUnlessTheVolumeProbesForEach) {
   EventLoop loop;
   for (const bool is_shared : {false, true}) {
     MemoryVolume volume(kBlockSize, is_shared);
@@ -333,7 +333,7 @@ TEST(WriteOrderTest, ProbesBeforeWritesThatCanFollowOneThroughAnotherGateway) {
          .try_send_prefix_byte = [&] { return ++probe_count > 0; }});
     for (size_t write_count = 1; write_count <= 3; ++write_count) {
       EXPECT_TRUE(loop.run(order.run_write(volume, 0, 1, volume.write_zeroes(0, 1))));
-      EXPECT_EQ(probe_count, is_shared ? write_count : 1);
+      EXPECT_EQ(probe_count, is_shared ? 0 : 1);
     }
   }
 }

@@ -1,0 +1,100 @@
+// A request to a shared volume is sent only if its connection was open after all of its versions
+// were reserved, so that it cannot replace what its client writes after closing that connection.
+
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation::abandoned_shared_write_test {
+namespace {
+
+/// The parameter is true for a trim, and false for a write of data.
+class AbandonedSharedWriteTest : public ScriptedExtentTest,
+                                 public testing::WithParamInterface<bool> {
+ protected:
+  /// More than a request reserves or sends at once.
+  static constexpr uint64_t kExtentCount = 80;
+  static constexpr uint64_t kLastBlock = kExtentCount * kExtentBlocks - 1;
+  static constexpr uint8_t kAbandonedValue = 1;
+  static constexpr uint8_t kLaterValue = 2;
+
+  /// Runs `script` with `abandoned` and `successor` open, and returns the last block's value.
+  uint8_t run_and_read(const std::function<Task<Result<void>>()>& script) {
+    uint8_t value = UINT8_MAX;
+    run_client([&](VolumeClient& client) -> Task<Result<void>> {
+      const CreateVolumeRequest request{.name = "volume",
+                                        .size_bytes = kExtentCount * kExtentSize,
+                                        .is_shared = true,
+                                        .stripe_width = 1};
+      EVAC_CO_TRY(co_await client.get_controllers().call(request));
+      const std::unique_ptr<Network> network = fabric.create_network("gateway");
+      VolumeClient gateway(*network, {.controllers = cluster.get_controller_addresses()});
+      const auto first_connection = EVAC_CO_TRY(co_await gateway.open_volume("volume"));
+      const auto second_connection = EVAC_CO_TRY(co_await client.open_volume("volume"));
+      abandoned = first_connection.get();
+      successor = second_connection.get();
+      abandoned->set_write_gate({.probe_peer = [this] { return probe_peer(); }});
+      co_await sleep_for(kStartTime);
+      EVAC_CO_TRY(co_await script());
+      value = EVAC_CO_TRY(co_await read_value(client, kLastBlock));
+      co_return {};
+    });
+    return value;
+  }
+
+  Task<Result<void>> start_request(uint64_t first_block) const {
+    const uint64_t length = (kLastBlock + 1 - first_block) * kBlockSize;
+    if (GetParam()) return abandoned->write_zeroes(first_block * kBlockSize, length);
+    Buffer data = Buffer::allocate(length);
+    std::ranges::fill(data.get_span(), std::byte{kAbandonedValue});
+    return abandoned->write(first_block * kBlockSize, std::move(data));
+  }
+
+  Task<void> fail_over() {
+    is_open = false;
+    EXPECT_TRUE(co_await successor->write(kLastBlock * kBlockSize, make_block(kLaterValue)));
+  }
+
+  Task<bool> probe_peer() {
+    ++proof_count;
+    const bool was_open = is_open;
+    if (is_open && fails_over_after_proof) co_await fail_over();
+    co_return was_open;
+  }
+
+  Volume* abandoned = nullptr;
+  Volume* successor = nullptr;
+  bool is_open = true;
+  bool fails_over_after_proof = false;
+  size_t proof_count = 0;
+};
+
+TEST_P(AbandonedSharedWriteTest, IsDroppedIfItsConnectionClosesBeforeTheReservation) {
+  const auto script = [&]() -> Task<Result<void>> {
+    for (const Machine& server : cluster.get_servers()) {
+      fabric.block_link("gateway", server.get_host());
+    }
+    std::optional<Result<void>> result;
+    const auto run_request = [&]() -> Task<void> { result = co_await start_request(kLastBlock); };
+    TaskScope request;
+    request.spawn(run_request());
+    co_await sleep_for(50ms);
+    co_await fail_over();
+    for (const Machine& server : cluster.get_servers()) {
+      fabric.unblock_link("gateway", server.get_host());
+    }
+    co_await request.join();
+    EXPECT_TRUE(result && !*result && result->error().code == ErrorCode::unavailable);
+    co_return {};
+  };
+  EXPECT_EQ(run_and_read(script), kLaterValue);
+}
+
+TEST_P(AbandonedSharedWriteTest, LastPartPrecedesAWriteThatFollowsTheOnlyProof) {
+  fails_over_after_proof = true;
+  EXPECT_EQ(run_and_read([&] { return start_request(0); }), kLaterValue);
+  EXPECT_EQ(proof_count, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(WritesAndTrims, AbandonedSharedWriteTest, testing::Bool());
+
+}  // namespace
+}  // namespace evac::simulation::abandoned_shared_write_test
