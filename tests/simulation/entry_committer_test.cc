@@ -74,6 +74,73 @@ TEST(EntryCommitterTest, CountsEveryCutoverOnceWhenAllLanesShareTheirPages) {
   EXPECT_GT(map.get_totals().size(), 10U);
 }
 
+/// Runs a committer for two pages, whose transactions take 100 ms.
+class IndependentPageTest : public ScriptedTest {
+ protected:
+  static constexpr ExtentId kFirstExtent{kVolume, 0};
+  static constexpr ExtentId kSecondExtent{kVolume, kEntriesPerPage};
+
+  void run_committer(const std::function<Task<Result<void>>(MapCache&, EntryCommitter&)>& script) {
+    run_script([&](Network& /*network*/) -> Task<Result<void>> {
+      const std::unique_ptr<MapStore> store = database.create_store("client");
+      MapCache cache(*store, Revision::none);
+      EntryCommitter committer(cache);
+      TaskScope follower;
+      follower.spawn(follow_map(cache));
+      EVAC_CO_TRY(co_await create_pages(cache, *store, 2));
+      database.set_conditions({.commit_delay = 100ms});
+      co_return co_await script(cache, committer);
+    });
+  }
+
+  /// Rewrites the page of kFirstExtent without a condition every 20 ms.
+  Task<void> rewrite_first_page() {
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    const auto rewrite_page = [&]() -> Task<void> {
+      const ExtentPage page(kEntriesPerPage, {Epoch::first, kDisks});
+      std::ignore =
+          co_await store->commit({.changes = {encode_record(make_page_key(kFirstExtent), page)}});
+    };
+    for (TaskScope commits;; co_await sleep_for(20ms)) commits.spawn(rewrite_page());
+  }
+
+  MapDatabase database{simulator, fabric};
+  const ExtentEntry moving_entry = ExtentEntry{Epoch::first, kDisks}.start_transition(kTarget);
+};
+
+TEST_F(IndependentPageTest, ContendedPageDelaysNoOtherPageOfItsTransaction) {
+  run_committer([&](MapCache& cache, EntryCommitter& committer) -> Task<Result<void>> {
+    const auto change_first_page = [&](bool is_urgent) -> Task<void> {
+      std::ignore = co_await committer.commit({kFirstExtent, moving_entry}, is_urgent);
+    };
+    for (const bool is_urgent : {false, true}) {
+      TaskScope tasks;
+      tasks.spawn(rewrite_first_page());
+      co_await sleep_for(1s);
+      tasks.spawn(change_first_page(is_urgent));
+      const ExtentId extent{kVolume, kSecondExtent.index + (is_urgent ? 1 : 0)};
+      EVAC_CO_TRY(
+          co_await run_with_timeout(300ms, committer.commit({extent, moving_entry}, is_urgent)));
+      EXPECT_FALSE(cache.get_state().find_entry(kFirstExtent)->is_moving());
+    }
+    co_return {};
+  });
+}
+
+TEST_F(IndependentPageTest, OmittedChangeRevealsARolledBackStore) {
+  run_committer([&](MapCache& cache, EntryCommitter& committer) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await committer.commit({kSecondExtent, moving_entry}));
+    const MapDatabase::Image image = database.save_image();
+    for (uint32_t index = 0; index < 4; ++index) {
+      EVAC_CO_TRY(co_await committer.commit({{kVolume, index}, moving_entry}));
+    }
+    database.restore_image(image);
+    EXPECT_FALSE(co_await committer.commit({{kVolume, 4}, moving_entry}));
+    EXPECT_TRUE(cache.is_rolled_back());
+    co_return {};
+  });
+}
+
 class FlaggedTargetTest : public ScriptedTest {
  protected:
   /// Runs `script` on a map in which `disk` is flagged and has no extent.

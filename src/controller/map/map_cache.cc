@@ -249,24 +249,34 @@ Task<Result<Revision>> MapCache::commit_unchecked(Transaction transaction) {
   EVAC_CO_TRY(check_upgraded());
   if (is_rolled_back()) co_return make_error(ErrorCode::retry, "{}", rollback_cause_);
   const std::vector<Transaction::Condition> conditions = transaction.conditions;
-  const auto is_conflict_visible = [&] {
-    return std::ranges::any_of(conditions, [&](const Transaction::Condition& condition) {
-      return state_.make_condition(condition.key).revision != condition.revision;
-    });
+  const auto independent_conditions = std::span(conditions).first(transaction.independent_count);
+  const auto has_key_changed = [&](const Transaction::Condition& condition) {
+    return state_.make_condition(condition.key).revision != condition.revision;
+  };
+  const auto is_conflict_visible = [&] { return std::ranges::any_of(conditions, has_key_changed); };
+  const auto discard_state = [&] {
+    if (outcome_) return;
+    outcome_ = revision_base_;
+    ended_.notify_all();
   };
   Result<Revision> revision = co_await store_.commit(std::move(transaction));
   if (revision) {
     EVAC_CO_TRY(co_await wait_for_revision(*revision));
+    // This commit or an earlier one has changed each of these keys, unless the state is of another
+    // history than the store.
+    if (!std::ranges::all_of(independent_conditions, has_key_changed)) {
+      EVAC_CO_TRY(co_await catch_up());
+      discard_state();
+      co_return make_error(ErrorCode::retry,
+                           "the controller's map is of another history than etcd");
+    }
   } else if (revision.error().code == ErrorCode::conflict) {
     // A linearizable read would give the winner's next transaction a head start.
     if (!co_await get_change_signal().wait_until(get_now() + kConflictDeliveryTimeout,
                                                  is_conflict_visible)) {
       EVAC_CO_TRY(co_await catch_up());
       // Unless a key was created and deleted meanwhile, the state is of another history.
-      if (!is_conflict_visible() && !outcome_) {
-        outcome_ = revision_base_;
-        ended_.notify_all();
-      }
+      if (!is_conflict_visible()) discard_state();
     }
   }
   co_return revision;

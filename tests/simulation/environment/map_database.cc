@@ -29,6 +29,9 @@ void check_transaction_limits(const Transaction& transaction) {
   EVAC_CHECK(transaction.conditions.size() <= Transaction::kMaximumSize);
   EVAC_CHECK(!transaction.changes.empty());
   EVAC_CHECK(transaction.changes.size() <= Transaction::kMaximumSize);
+  for (size_t index = 0; index < transaction.independent_count; ++index) {
+    EVAC_CHECK(transaction.conditions.at(index).key == transaction.changes.at(index).key);
+  }
   std::set<std::string_view> keys;
   for (const KeyValue& change : transaction.changes) EVAC_CHECK(keys.insert(change.key).second);
 }
@@ -53,7 +56,7 @@ class MapDatabase::Client : public MapStore, public ListHook {
       co_return co_await wait_for_timeout();
     }
     if (draw_fault()) send_transaction(transaction, database_.fabric_.draw_latency());
-    const Duration latency = database_.fabric_.draw_latency();
+    const Duration latency = database_.fabric_.draw_latency() + database_.conditions_.commit_delay;
     const auto result = send_transaction(std::move(transaction), latency);
     co_await sleep_for(latency + database_.fabric_.draw_latency());
     if (!can_receive()) co_return co_await wait_for_timeout();
@@ -157,21 +160,28 @@ Result<Revision> MapDatabase::apply_transaction(const Transaction& transaction) 
     if (change.key == conditions_.read_only_key)
       return make_error(ErrorCode::unavailable, "key={} is read-only", change.key);
   }
-  for (const Transaction::Condition& condition : transaction.conditions) {
+  std::set<size_t> omitted_indices;
+  for (size_t index = 0; index < transaction.conditions.size(); ++index) {
+    const Transaction::Condition& condition = transaction.conditions[index];
     const auto found = values_.find(condition.key);
     const Revision revision = found == values_.end() ? Revision::none : found->second.revision;
-    if (revision != condition.revision) {
+    if (revision == condition.revision) continue;
+    if (index >= transaction.independent_count) {
       return make_error(ErrorCode::conflict, "key has revision={}, expected={}", revision,
                         condition.revision);
     }
+    omitted_indices.insert(index);
   }
   std::vector<KeyValue> changes;
-  for (KeyValue change : transaction.changes) {
+  for (size_t index = 0; index < transaction.changes.size(); ++index) {
+    if (omitted_indices.contains(index)) continue;
+    KeyValue change = transaction.changes[index];
     remove_later_entry_fields(change, entry_format_version_);
     if (change.value) values_[change.key] = {*change.value, increment_revision(revision_)};
     if (change.value || values_.erase(change.key) != 0) changes.push_back(change);
   }
-  if (changes.empty()) return revision_;
+  // As in etcd, where each commit also stores its id, omitted changes still take a revision.
+  if (changes.empty() && omitted_indices.empty()) return revision_;
   revision_ = increment_revision(revision_);
   simulator_.label_log(kHost);
   for (const MapStore::ChangeVisitor& observer : observers_) observer(changes, revision_);

@@ -18,6 +18,8 @@ struct MapConditions {
   std::optional<Revision> stale_revision;
   /// Transactions that change this key fail.
   std::optional<std::string> read_only_key;
+  /// Each transaction is applied this much later.
+  Duration commit_delay{};
 };
 
 /// An in-memory linearizable replacement of etcd. It is the host kHost of the network, so

@@ -153,6 +153,29 @@ TEST_F(ThreadedEtcdStoreTest, CommitsOnlyIfAllConditionsHold) {
             ErrorCode::invalid_argument);
 }
 
+TEST_F(ThreadedEtcdStoreTest, FailedIndependentConditionOmitsOnlyItsChange) {
+  using testing::Pair;
+  const Revision first = commit({.changes = {{"a", "1"}, {"b", "1"}, {"guard", "1"}}}).value();
+  const Revision second = commit({.changes = {{"a", "2"}}}).value();
+  const auto make_transaction = [&](Revision guard_revision) {
+    return Transaction{.conditions = {{"a", first}, {"b", first}, {"guard", guard_revision}},
+                       .changes = {{"a", "3"}, {"b", "3"}},
+                       .independent_count = 2};
+  };
+  EXPECT_EQ(commit(make_transaction(second)).error().code, ErrorCode::conflict);
+  EXPECT_EQ(load_values().at("b"), "1");
+  const Revision partial = commit(make_transaction(first)).value();
+  EXPECT_THAT(load_values(),
+              testing::ElementsAre(Pair("a", "2"), Pair("b", "3"), Pair("guard", "1")));
+
+  // A cache waits for the returned revision, also if every change was omitted.
+  WatchedMap watch(*store, partial);
+  const Revision empty = commit(make_transaction(first)).value();
+  EXPECT_GT(empty, partial);
+  wait_until([&] { return watch.revision == empty; });
+  EXPECT_TRUE(watch.values.empty());
+}
+
 TEST_F(EtcdStoreTest, DuplicateOfACreationDoesNotRestoreTheDeletedKey) {
   RecordingProxy proxy(tcp, common_options.members[0].client_address);
   const std::unique_ptr<MapStore> proxied_store = create_etcd_store(tcp, {proxy.address});
