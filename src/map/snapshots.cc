@@ -96,14 +96,17 @@ VolumeRecord omit_snapshot_details(const VolumeRecord& volume) {
   return record;
 }
 
+bool is_locked(const SnapshotRecord& snapshot, Duration cluster_time) {
+  return snapshot.lock_end_time && snapshot.lock_end_time->cluster_time > cluster_time;
+}
+
 bool is_protected(const SnapshotRecord& snapshot, Duration cluster_time) {
-  return !snapshot.holds.empty() ||
-         (snapshot.lock_end_time && snapshot.lock_end_time->cluster_time > cluster_time);
+  return !snapshot.holds.empty() || is_locked(snapshot, cluster_time);
 }
 
 Result<void> check_deletable(const VolumeRecord& volume, const SnapshotRecord& snapshot,
                              Duration cluster_time) {
-  if (snapshot.lock_end_time && snapshot.lock_end_time->cluster_time > cluster_time) {
+  if (is_locked(snapshot, cluster_time)) {
     return make_error(
         ErrorCode::conflict, "snapshot '{}/{}' is locked for another {}s", volume.name,
         snapshot.name,

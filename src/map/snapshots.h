@@ -37,6 +37,7 @@ std::vector<Layer> list_limits(const VolumeLayers& layers, SnapshotState state);
 /// Returns `volume` without the names and settings of its snapshots, which no session needs.
 VolumeRecord omit_snapshot_details(const VolumeRecord& volume);
 
+bool is_locked(const SnapshotRecord& snapshot, Duration cluster_time);
 /// True while `snapshot` is locked or held.
 bool is_protected(const SnapshotRecord& snapshot, Duration cluster_time);
 /// True for the snapshot to which a promotion of `volume` would return, and for the one to which it

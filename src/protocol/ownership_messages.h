@@ -154,8 +154,8 @@ struct SessionReport {
 inline constexpr Duration kSessionReportInterval = 2s;
 inline constexpr Duration kReportLifetime = 2 * kSessionReportInterval;
 
-/// Replaces the previous report of `instance`. Sent to every controller at each interval, and at
-/// once when a connection opens or ends.
+/// Replaces the previous report of `instance` and its certificate. Sent to every controller at each
+/// interval, and at once when a connection opens or ends.
 struct ReportSessionsRequest {
   static constexpr Method kMethod = Method::report_sessions;
   static constexpr size_t kPositionalFieldCount = 2;
@@ -215,7 +215,7 @@ struct ShowVolumeRequest {
   VolumeId volume = VolumeId::none;
 };
 
-/// Evicts the owner, or fences the connections of a shared volume, as of `revision`. The request is
+/// Evicts the owner, if any, and makes every token ineligible, as of `revision`. The request is
 /// thus idempotent, and spares a later owner.
 struct FenceVolumeRequest {
   static constexpr Method kMethod = Method::fence_volume;

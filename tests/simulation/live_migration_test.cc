@@ -60,6 +60,22 @@ TEST_F(LiveMigrationTest, CancellationBeforeTheFirstWriteLeavesTheSourceUntouche
   });
 }
 
+TEST_F(LiveMigrationTest, FenceStopsADestinationWhoseSourceHasReleasedTheVolume) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const OpenOptions source_run = make_run_options();
+    const Connection source = co_await connect_run(gateway, source_run);
+    EVAC_CO_TRY(co_await source->write(0, make_block(1)));
+    const Connection destination =
+        co_await connect_run(other, make_successor_options(source_run, "b"));
+    co_await source->close();
+    EXPECT_FALSE(get_record().has_owner());
+    EXPECT_THAT(co_await fence_volume(gateway), testing::IsEmpty());
+    const Connection replacement = co_await connect(gateway, "c");
+    EXPECT_THAT(co_await get_refusal(destination), HasSubstr("was fenced"));
+    co_return co_await replacement->write(0, make_block(2));
+  });
+}
+
 TEST_F(LiveMigrationTest, GuestMigratesTwiceWithoutAWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     OpenOptions run = make_run_options();

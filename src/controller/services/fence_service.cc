@@ -85,14 +85,14 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
         // An owner that has released the volume since could take it again.
         if (has_same_writer && !volume.is_shared && !volume.has_owner())
           volume.owner = request.owner;
-        const bool needs_eviction = volume.is_shared
-                                        ? has_same_writer
-                                        : volume.has_owner() && volume.owner == request.owner;
+        // Without an owner, a guest that has not written yet can still have an eligible token.
+        const bool needs_eviction =
+            volume.has_owner() ? volume.owner == request.owner : has_same_writer;
         if (!needs_eviction) return check_owner_fenced(volume, request.owner);
         transaction.changes.push_back(encode_event(
             "fenced", DiskId::none,
             fmt::format("{} fenced {} from volume '{}'", resolve_client_name(*peer),
-                        volume.is_shared ? "all connections" : volume.owner, volume.name)));
+                        volume.has_owner() ? volume.owner : "all connections", volume.name)));
         apply_ownership_event(volume, EvictEvent{}, controller_.get_map().get_revision());
         return {};
       }));

@@ -263,7 +263,7 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   EVAC_CO_TRY(controller_.check_reconciled());
   const MapState& state = controller_.get_map();
   const TimePoint report_time = get_now();
-  sessions_.record_report(state, peer, request);
+  EVAC_CO_TRY(sessions_.record_report(state, peer, request));
   ReportSessionsRequest::Response response{.revision = state.get_revision(),
                                            .sender_host = names_.resolve_sender_host(*peer),
                                            .controller_name = names_.get_controller_name()};

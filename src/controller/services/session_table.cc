@@ -11,6 +11,10 @@ bool is_writing_session(const VolumeRecord& volume, const SessionReport& session
          session.connection_count > 0 && session.write_generation;
 }
 
+std::string format_certificate_key(std::string_view role, std::string_view name) {
+  return fmt::format("{}/{}", role, name);
+}
+
 }  // namespace
 
 bool SessionTable::is_renewed_by_connection(const Report& report) {
@@ -20,19 +24,34 @@ bool SessionTable::is_renewed_by_connection(const Report& report) {
 
 void SessionTable::advance_time(const MapState& state, Duration elapsed) {
   time_ += elapsed;
-  for (auto& [instance, report] : reports_) {
-    if (is_renewed_by_connection(report)) renew_report(state, instance, report);
+  for (auto& [key, report] : reports_) {
+    if (is_renewed_by_connection(report)) renew_report(state, report);
   }
   std::erase_if(reports_,
                 [&](const auto& report) { return time_ - report.second.time > kReportLifetime; });
+  reported_counts_.clear();
+  for (const auto& [key, report] : reports_)
+    reported_counts_[key.certificate] += report.get_count();
 }
 
-void SessionTable::record_report(const MapState& state, const RpcServer::Peer& peer,
-                                 const ReportSessionsRequest& request) {
-  Report& report = reports_[request.instance];
-  // A report on a former connection can arrive late.
-  if (request.sequence_number < report.sequence_number) return;
-  report = {time_, peer, request.is_polled, request.sequence_number};
+Result<void> SessionTable::record_report(const MapState& state, const RpcServer::Peer& peer,
+                                         const ReportSessionsRequest& request) {
+  ReportKey key{request.instance};
+  if (is_restricted(peer->identity)) {
+    key.certificate = format_certificate_key(peer->identity->role, peer->identity->name);
+  }
+  size_t& reported_count = reported_counts_[key.certificate];
+  size_t other_count = reported_count;
+  if (const auto previous = reports_.find(key); previous != reports_.end()) {
+    // A report on a former connection can arrive late.
+    if (request.sequence_number < previous->second.sequence_number) return {};
+    other_count -= previous->second.get_count();
+  }
+  if (!key.certificate.empty() && other_count + request.sessions.size() >= kMaximumReportedCount) {
+    return make_error(ErrorCode::retry, "client name={} reports more than {} sessions",
+                      peer->identity->name, kMaximumReportedCount);
+  }
+  Report& report = reports_[key] = {time_, peer, request.is_polled, request.sequence_number};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     // This controller's map can lack a new volume, and the next report can follow a fence.
@@ -49,10 +68,23 @@ void SessionTable::record_report(const MapState& state, const RpcServer::Peer& p
         .connection_count = session.connection_count};
     report.sessions.emplace_back(session, std::move(connection));
   }
-  renew_report(state, request.instance, report);
+  reported_count = other_count + report.get_count();
+  renew_report(state, report);
+  return {};
 }
 
-void SessionTable::renew_report(const MapState& state, Uuid instance, Report& report) {
+const SessionTable::Report* SessionTable::find_writer_report(const VolumeRecord& volume) const {
+  if (!volume.sessions.writer) return nullptr;
+  const std::string_view owner_name =
+      std::string_view(volume.owner).substr(0, volume.owner.find('@'));
+  for (std::string certificate : {std::string(), format_certificate_key(kClientRole, owner_name)}) {
+    const auto found = reports_.find({volume.sessions.writer->instance, std::move(certificate)});
+    if (found != reports_.end()) return &found->second;
+  }
+  return nullptr;
+}
+
+void SessionTable::renew_report(const MapState& state, Report& report) {
   report.time = time_;
   for (const auto& [session, connection] : report.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
@@ -60,16 +92,15 @@ void SessionTable::renew_report(const MapState& state, Uuid instance, Report& re
         session.connection_count == 0) {
       continue;
     }
-    const std::optional<WriterProcess>& writer = volume->sessions.writer;
     const bool is_writer =
-        writer && writer->instance == instance && is_writing_session(*volume, session);
+        is_writing_session(*volume, session) && find_writer_report(*volume) == &report;
     if (!is_writer && connection.client != volume->owner) continue;
     Owner& owner = owners_[volume->id];
     owner.absence_start = time_;
     // The last report of a dead process can arrive late.
     const bool is_current =
         session.challenge == volume->sessions.challenge || is_renewed_by_connection(report);
-    if ((is_writer || !writer) && is_current) owner.report_time = get_now();
+    if ((is_writer || !volume->sessions.writer) && is_current) owner.report_time = get_now();
   }
 }
 
@@ -91,16 +122,15 @@ void SessionTable::observe_owner(const VolumeRecord& volume) {
 WriterPresence SessionTable::get_writer_presence(const VolumeRecord& volume) const {
   const std::optional<WriterProcess>& writer = volume.sessions.writer;
   EVAC_CHECK(writer.has_value());
-  const auto entry = reports_.find(writer->instance);
-  if (entry == reports_.end()) return WriterPresence::unknown;
-  const Report& report = entry->second;
-  const bool has_connection = std::ranges::any_of(report.sessions, [&](const auto& element) {
+  const Report* report = find_writer_report(volume);
+  if (report == nullptr) return WriterPresence::unknown;
+  const bool has_connection = std::ranges::any_of(report->sessions, [&](const auto& element) {
     return is_writing_session(volume, element.first);
   });
-  if (!has_connection && report.sequence_number > writer->report_sequence_number) {
+  if (!has_connection && report->sequence_number > writer->report_sequence_number) {
     return WriterPresence::disconnected;
   }
-  return is_renewed_by_connection(report) ? WriterPresence::connected : WriterPresence::unknown;
+  return is_renewed_by_connection(*report) ? WriterPresence::connected : WriterPresence::unknown;
 }
 
 Duration SessionTable::get_owner_absence(VolumeId volume) const {
@@ -114,7 +144,7 @@ bool SessionTable::has_owner_report_since(VolumeId volume, TimePoint time) const
 }
 
 bool SessionTable::has_fenced_writer(const VolumeRecord& volume) const {
-  for (const auto& [instance, report] : reports_) {
+  for (const auto& [key, report] : reports_) {
     if (report.peer.expired()) continue;
     for (const auto& [session, connection] : report.sessions) {
       if (session.volume == volume.id &&
@@ -128,7 +158,7 @@ bool SessionTable::has_fenced_writer(const VolumeRecord& volume) const {
 
 std::vector<ConnectionInfo> SessionTable::list_connections(VolumeId volume) const {
   std::vector<ConnectionInfo> connections;
-  for (const auto& [instance, report] : reports_) {
+  for (const auto& [key, report] : reports_) {
     for (const auto& [session, connection] : report.sessions) {
       if (session.volume == volume && session.connection_count > 0) {
         connections.push_back(connection);

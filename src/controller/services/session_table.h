@@ -25,8 +25,9 @@ class SessionTable {
 
   /// Advances the clock, and forgets the reports that are outdated.
   void advance_time(const MapState& state, Duration elapsed);
-  void record_report(const MapState& state, const RpcServer::Peer& peer,
-                     const ReportSessionsRequest& request);
+  /// Fails if the reports of a restricted certificate would exceed `kMaximumReportedCount`.
+  Result<void> record_report(const MapState& state, const RpcServer::Peer& peer,
+                             const ReportSessionsRequest& request);
   /// Restarts the timeout of an owner that has just claimed, or whose challenge was withdrawn.
   void observe_owner(const VolumeRecord& volume);
   void forget_volume(VolumeId volume) { owners_.erase(volume); }
@@ -43,7 +44,22 @@ class SessionTable {
   std::vector<ConnectionInfo> list_connections(VolumeId volume) const;
 
  private:
+  /// Of the reports and the sessions in them, for each restricted certificate.
+  static constexpr size_t kMaximumReportedCount = 131'072;
+
+  /// A sender chooses its instance, and can learn that of a gateway, so the key has the
+  /// certificate.
+  struct ReportKey {
+    auto operator<=>(const ReportKey&) const = default;
+
+    Uuid instance;
+    /// `ROLE/NAME` of a restricted certificate; empty for a sender that may use every volume.
+    std::string certificate;
+  };
+
   struct Report {
+    size_t get_count() const { return 1 + sessions.size(); }
+
     Duration time{};
     /// Expires when the sender disconnects.
     RpcServer::Peer::weak_type peer;
@@ -62,11 +78,16 @@ class SessionTable {
 
   static bool is_renewed_by_connection(const Report& report);
   /// Makes `report` current, and ends the absence of the owners that it lists.
-  void renew_report(const MapState& state, Uuid instance, Report& report);
+  void renew_report(const MapState& state, Report& report);
+  /// Returns the report of the process that writes `volume`, or null. Of the restricted
+  /// certificates, only the owner's can have sent it.
+  const Report* find_writer_report(const VolumeRecord& volume) const;
 
   const ClientNames& names_;
   Duration time_{};
-  std::map<Uuid, Report> reports_;
+  std::map<ReportKey, Report> reports_;
+  /// The sum of `Report::get_count` for each `ReportKey::certificate`.
+  std::map<std::string, size_t> reported_counts_;
   std::map<VolumeId, Owner> owners_;
 };
 

@@ -167,6 +167,10 @@ Result<VolumeId> VolumeService::add_creation(const CreateVolumeRequest& request,
 Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
   EVAC_CO_TRY(check_volume_access(peer->identity, request.name));
+  // Only a role that may begin a transfer can complete it, and operators repeat its command.
+  if (request.transfer) {
+    EVAC_CO_TRY(check_method_access(*peer, std::to_underlying(Method::begin_transfer)));
+  }
   EVAC_CO_TRY(validate_name("volume", request.name, kMaximumVolumeNameLength));
   EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   VolumeId id = VolumeId::none;

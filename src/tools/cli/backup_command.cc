@@ -6,6 +6,7 @@
 #include "tools/backup/backup_reader.h"
 #include "tools/backup/backup_writer.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/shell_quoting.h"
 #include "tools/cli/snapshot_lookup.h"
 #include "tools/cli/transfer_progress.h"
 #include "tools/cli/volume_lookup.h"
@@ -166,7 +167,8 @@ Result<void> restore_backup(Invocation& invocation, ClusterSession& session,
   const BackupManifest& manifest = chain.front().manifest;
   const VolumeTransfer transfer{
       .source = manifest.uuid,
-      .command = fmt::format("evac backup restore {} {}", options.file, options.new_name)};
+      .command = fmt::format("evac backup restore {} {}", quote_for_shell(options.file),
+                             options.new_name)};
   // Reports an unreachable cluster after the short default timeout.
   EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   VolumeRecord restored;

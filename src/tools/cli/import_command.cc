@@ -5,6 +5,7 @@
 #include "tools/cli/commands.h"
 #include "tools/cli/image_file.h"
 #include "tools/cli/output.h"
+#include "tools/cli/shell_quoting.h"
 #include "tools/cli/transfer_progress.h"
 #include "tools/cli/volume_lookup.h"
 
@@ -25,6 +26,19 @@ struct ImportOptions {
   std::optional<uint64_t> size_bytes;
   bool is_raw = false;
 };
+
+/// Returns the command that repeats an import with `options`.
+std::string format_import_command(const ImportOptions& options) {
+  const CreateVolumeRequest& request = options.request;
+  std::string command =
+      fmt::format("{}{} {}", kImportCommand, quote_for_shell(options.path), request.name);
+  if (options.size_bytes) command += fmt::format(" --size {}", *options.size_bytes);
+  if (request.is_shared) command += " --shared";
+  if (request.is_reserved) command += " --reserve";
+  if (request.disk_class) command += fmt::format(" --class {}", get_kind_name(*request.disk_class));
+  if (options.is_raw) command += " --raw";
+  return command;
+}
 
 /// A guest could not boot from the container of an image.
 Result<void> check_raw_format(std::string_view name, std::span<const std::byte> start) {
@@ -153,9 +167,7 @@ class ImageImporter {
 
   VolumeTransfer make_transfer() const {
     // No earlier transfer has this source, so none of its data is reused.
-    return {
-        .source = get_random().draw_uuid(),
-        .command = fmt::format("{}{} {}", kImportCommand, options_.path, options_.request.name)};
+    return {.source = get_random().draw_uuid(), .command = format_import_command(options_)};
   }
 
   /// The size of the earlier image can differ, and a volume cannot shrink.

@@ -5,6 +5,7 @@
 #include "mirror/mirror_source.h"
 #include "protocol/mirror_messages.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/shell_quoting.h"
 #include "tools/cli/snapshot_lookup.h"
 #include "tools/cli/transfer_progress.h"
 #include "tools/cli/volume_lookup.h"
@@ -62,7 +63,8 @@ Result<void> create_missing_volumes(ClusterSession& session, const MirrorOptions
       creations.push_back({source.name, source.size_bytes, false, get_random().draw_uuid()});
       creations.back().transfer = {
           .source = kMirrorStartSource,
-          .command = fmt::format("evac mirror start {} --from {}", options.name, options.source)};
+          .command = fmt::format("evac mirror start {} --from {}", options.name,
+                                 quote_for_shell(options.source))};
     } else if (existing->mirror.role == MirrorRole::secondary) {
       return make_error(ErrorCode::already_exists,
                         "volume '{}' is already a secondary; `evac mirror status` shows its "

@@ -8,6 +8,7 @@
 
 #include "controller/web/admin_json.h"
 #include "tools/cli/command.h"
+#include "tools/cli/shell_quoting.h"
 
 namespace evac {
 namespace {
@@ -22,10 +23,6 @@ fs::path get_default_credential_directory() {
   const char* const home = std::getenv("HOME");
   if (::geteuid() == 0 || home == nullptr) return "/etc/pki/libnbd";
   return fs::path(home) / ".pki/libnbd";
-}
-
-std::string quote_for_shell(const fs::path& path) {
-  return fmt::format("'{}'", boost::replace_all_copy(path.string(), "'", R"('\'')"));
 }
 
 void warn_unless_default_credentials(const fs::path& credential_directory) {

@@ -86,10 +86,9 @@ Result<void> fence_volume(Invocation& invocation, ClusterSession& session,
                       "still acknowledge writes: {}; repeat the command once they are back",
                       volume.name, fmt::join(response.unreachable_servers, ", "));
   }
-  const std::string fenced = volume.is_shared ? "all present connections" : volume.owner;
+  const std::string fenced = volume.has_owner() ? volume.owner : "all present connections";
   print_result(invocation, {{"name", volume.name}, {"owner", convert_text_to_json(volume.owner)}},
-               fenced.empty() ? fmt::format("Volume {} has no owner", volume.name)
-                              : fmt::format("Fenced {} from volume {}", fenced, volume.name));
+               fmt::format("Fenced {} from volume {}", fenced, volume.name));
   return {};
 }
 
@@ -122,7 +121,7 @@ void register_ownership_commands(Command volume_group) {
   };
   add_command("show", "Show the used space, owner and connections of a volume",
               "evac volume show scans --json", show_volume);
-  add_command("fence", "Evict the owner of a volume, or all connections of a shared one",
+  add_command("fence", "Evict the owner of a volume, and stop all present sessions from writing",
               "evac volume fence scans", fence_volume);
   add_command("unfence", "Let a fenced owner write again",
               "evac volume unfence scans radiology@10.0.0.7", unfence_volume)
