@@ -1,5 +1,6 @@
 // A rack's loss makes every write to its extents ask the controllers for a replacement at once.
 
+#include "protocol/client_messages.h"
 #include "simulation/loaded_cluster.h"
 
 namespace evac::simulation::controller_overload_test {
