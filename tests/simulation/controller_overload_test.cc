@@ -116,18 +116,17 @@ class ControllerOverloadTest : public LoadedClusterTest {
 };
 
 TEST_F(ControllerOverloadTest, RackLossDuringADrainDelaysWritesByFewCommitsOfASlowMap) {
-  const LoadOptions options{.write_share = 1, .volume_count = 64, .block_count = 16};
+  const LoadOptions options{.write_share = 1, .volume_count = 16, .block_count = 128};
   run_loads({options}, [&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await get_controllers().call(
         ChangeDisksRequest{DiskAction::drain, {map.get_disks().rbegin()->first}}));
     database.set_conditions({.commit_delay = 150ms});
-    loads.front().options.rate = 300;
+    loads.front().options.rate = 500;
     cut_off_server(0);
     co_await sleep_for(4s);
     co_return {};
   });
-  fmt::print("longest={} p50={}\n", get_latency_ms(true, 1, 0s, 1h),
-             get_latency_ms(true, .5, 0s, 1h));
+  EXPECT_LT(get_latency_ms(true, 0.9, 0s, 1h), 1000);
 }
 
 TEST_F(ControllerOverloadTest, RefusesReplacementsBeyondItsBoundAtOnce) {
@@ -151,7 +150,7 @@ TEST_F(ControllerOverloadTest, RefusesDuplicatesOfASlowReplacementBeforeTheirCli
 
 TEST_F(ControllerOverloadTest, ClientSendsASlowReplacementToOneController) {
   run_with_extent([&](Volume& volume, CountingNetwork& network) -> Task<Result<void>> {
-    database.set_conditions({.commit_delay = 300ms});
+    database.set_conditions({.commit_delay = 200ms});
     get_server(entry.current[0]).stop_process(StopKind::kill);
     co_await sleep_for(1s);
     EVAC_CO_TRY(co_await volume.write(0, make_block(2)));
