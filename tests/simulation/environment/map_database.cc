@@ -184,7 +184,9 @@ Result<Revision> MapDatabase::apply_transaction(const Transaction& transaction) 
   if (changes.empty() && omitted_indices.empty()) return revision_;
   revision_ = increment_revision(revision_);
   simulator_.label_log(kHost);
-  for (const MapStore::ChangeVisitor& observer : observers_) observer(changes, revision_);
+  for (const MapStore::ChangeVisitor& observer : observers_) {
+    if (!changes.empty()) observer(changes, revision_);
+  }
   history_[revision_] = std::move(changes);
   for (ListHook& client : clients_) static_cast<Client&>(client).notify_watches();
   return revision_;
