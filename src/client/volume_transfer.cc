@@ -1,6 +1,7 @@
 #include "client/volume_transfer.h"
 
 #include "client/paced_writer.h"
+#include "map/snapshot_creation.h"
 #include "map/snapshots.h"
 #include "protocol/client_messages.h"
 #include "protocol/snapshot_messages.h"
@@ -47,6 +48,14 @@ Task<Result<void>> wait_until_settled(VolumeClient& client, VolumeRecord volume)
     volume = EVAC_CO_TRY(co_await fetch_volume_record(client, volume.name));
   }
   co_return {};
+}
+
+/// Trims the data that `target` has received since its snapshot `base`.
+Task<Result<void>> trim_changes(Volume& target, Uuid base) {
+  ChangedRanges ranges = EVAC_CO_TRY(co_await list_changed_ranges(target, base));
+  std::erase_if(ranges, std::mem_fn(&ChangedRange::is_zero));
+  for (ChangedRange& range : ranges) range.is_zero = true;
+  co_return co_await copy_ranges(target, target, ranges);
 }
 
 }  // namespace
@@ -147,44 +156,67 @@ Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
 Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
                                 const ChangedRanges& source_changes, const TransferTarget& target,
                                 Uuid base, const TransferProgress& progress) {
-  if (base != Uuid()) EVAC_CO_TRY(co_await wait_until_settled(client, target.record));
-  const ChangedRanges ranges = merge_changed_ranges(
-      source_changes, EVAC_CO_TRY(co_await list_changed_ranges(*target.volume, base)),
-      source.get_size());
-  co_return co_await copy_ranges(source, *target.volume, ranges, progress);
+  EVAC_CO_TRY(co_await wait_until_settled(client, target.record));
+  ChangedRanges changes = source_changes;
+  // The changes of a snapshot end with it, also if its base is larger.
+  if (const SnapshotRecord* record = find_snapshot(target.record, base);
+      record != nullptr && record->size_bytes > source.get_size()) {
+    append_changed_range(changes,
+                         {source.get_size(), record->size_bytes - source.get_size(), true});
+  }
+  for (bool is_repetition = false;; is_repetition = true) {
+    const ChangedRanges target_changes =
+        EVAC_CO_TRY(co_await list_changed_ranges(*target.volume, base));
+    const ChangedRanges ranges = merge_changed_ranges(changes, target_changes, source.get_size());
+    const Result<void> result = co_await copy_ranges(source, *target.volume, ranges, progress);
+    if (result || result.error().code != ErrorCode::no_space) co_return result;
+    // The next attempt rewrites these blocks anyway, and the source can have holes in their place.
+    if (!co_await trim_changes(*target.volume, base) || is_repetition ||
+        count_data_bytes(target_changes) == 0) {
+      co_return result;
+    }
+  }
 }
 
 Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target,
-                                   Result<void> copy_result) {
+                                   Result<void> copy_result,
+                                   std::optional<SnapshotRecord> snapshot) {
   co_await target.volume->close();
   if (!copy_result) {
     co_return make_error(copy_result.error().code, "{}; volume '{}' stays partial",
                          copy_result.error().message, target.record.name);
   }
-  const FinishTransferRequest request{target.record.id, target.record.transfer->token};
+  const FinishTransferRequest request{target.record.id, target.record.transfer->token,
+                                      std::move(snapshot)};
   EVAC_CO_TRY(co_await client.get_controllers().call(request, kTransferRequestTimeout));
   co_return {};
 }
 
 Task<Result<void>> revert_to_snapshot(
-    VolumeClient& client, std::vector<VolumeRecord> volumes, std::string snapshot_name,
-    std::string command, std::function<TransferProgress(const std::string&)> make_progress) {
-  std::vector<std::pair<std::shared_ptr<Volume>, TransferTarget>> transfers;
-  for (const VolumeRecord& volume : volumes) {
-    const SnapshotRecord snapshot = EVAC_CO_TRY(find_ready_snapshot(volume, snapshot_name));
+    VolumeClient& client, RevertPlan plan,
+    std::function<TransferProgress(const std::string&)> make_progress) {
+  for (size_t index = 0; index < plan.volumes.size(); ++index) {
+    const VolumeRecord& volume = plan.volumes[index];
+    const SnapshotRecord& snapshot = plan.snapshots[index];
     // The volume would stay partial.
     if (volume.layers.has_loss(snapshot.limit)) {
       co_return make_error(ErrorCode::corrupt,
                            "snapshot '{}/{}' lacks the data that `evac volume accept-loss` or "
                            "`evac disk accept-salvage` has given up; restore a backup, or copy the "
                            "other ranges from its export",
-                           volume.name, snapshot_name);
+                           volume.name, snapshot.name);
     }
-    const Uuid uuid = snapshot.uuid;
-    std::shared_ptr<Volume> source = EVAC_CO_TRY(
-        co_await client.open_volume(volume.name + '/' + snapshot_name, {.volume_uuid = uuid}));
-    TransferTarget target =
-        EVAC_CO_TRY(co_await begin_transfer(client, volume, {.source = uuid, .command = command}));
+  }
+  std::vector<std::pair<std::shared_ptr<Volume>, TransferTarget>> transfers;
+  bool needs_snapshot = false;
+  for (size_t index = 0; index < plan.volumes.size(); ++index) {
+    const VolumeRecord& volume = plan.volumes[index];
+    const SnapshotRecord& snapshot = plan.snapshots[index];
+    std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await client.open_volume(
+        volume.name + '/' + snapshot.name, {.volume_uuid = snapshot.uuid}));
+    TransferTarget target = EVAC_CO_TRY(co_await begin_transfer(
+        client, volume, {.source = snapshot.uuid, .command = plan.command}));
+    needs_snapshot |= !plan.result_name.empty() && !is_current_snapshot(target.record, snapshot);
     transfers.emplace_back(std::move(source), std::move(target));
   }
   Result<void> result;
@@ -194,8 +226,15 @@ Task<Result<void>> revert_to_snapshot(
                                    progress);
     if (!result) break;
   }
-  for (const auto& [source, target] : transfers)
-    result = co_await finish_transfer(client, target, result);
+  const Uuid id = needs_snapshot ? get_random().draw_uuid() : Uuid();
+  for (size_t index = 0; index < transfers.size(); ++index) {
+    std::optional<SnapshotRecord> snapshot;
+    if (needs_snapshot) {
+      snapshot = {
+          .uuid = compute_snapshot_uuid(id, index), .name = plan.result_name, .group = plan.group};
+    }
+    result = co_await finish_transfer(client, transfers[index].second, result, std::move(snapshot));
+  }
   co_return result;
 }
 

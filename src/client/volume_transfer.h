@@ -2,6 +2,7 @@
 
 #include "client/changed_ranges.h"
 #include "client/volume_client.h"
+#include "map/snapshots.h"
 #include "protocol/admin_messages.h"
 #include "protocol/snapshot_messages.h"
 
@@ -43,19 +44,34 @@ Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
                                                      CreateVolumeRequest request,
                                                      VolumeTransfer transfer);
 /// Makes `target` equal to `source`. Both have the snapshot `base`; if that is zero, all of
-/// their data differs. Only `source_changes`, and the target's own changes, are copied.
+/// their data differs. Only `source_changes`, and the target's own changes, are copied. If
+/// the cluster is full, it frees the space of the target's changes.
 Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
                                 const ChangedRanges& source_changes, const TransferTarget& target,
                                 Uuid base, const TransferProgress& progress = {});
 /// Closes the handle, and makes the volume complete. If the copy has failed, it returns that
-/// `copy_result`, and the volume stays partial, without an owner.
+/// `copy_result`, and the volume stays partial, without an owner. FinishTransferRequest describes
+/// `snapshot`.
 Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target,
-                                   Result<void> copy_result = {});
+                                   Result<void> copy_result = {},
+                                   std::optional<SnapshotRecord> snapshot = {});
 
-/// Returns `volumes` to their snapshots named `snapshot_name`. All are partial before the first one
-/// changes. `make_progress` receives the name of each, and can be empty.
+struct RevertPlan {
+  std::vector<VolumeRecord> volumes;
+  /// One for each of `volumes`.
+  SnapshotSet snapshots;
+  /// See VolumeTransfer.
+  std::string command;
+  /// Names the snapshot of the result, which primaries get unless `snapshots` are their newest.
+  std::string result_name;
+  /// The name of the group of `volumes`, if they are reverted as one.
+  std::string group;
+};
+
+/// All volumes are partial before the first one changes. `make_progress` receives the name of each,
+/// and can be empty.
 Task<Result<void>> revert_to_snapshot(
-    VolumeClient& client, std::vector<VolumeRecord> volumes, std::string snapshot_name,
-    std::string command, std::function<TransferProgress(const std::string&)> make_progress);
+    VolumeClient& client, RevertPlan plan,
+    std::function<TransferProgress(const std::string&)> make_progress);
 
 }  // namespace evac

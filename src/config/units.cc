@@ -101,6 +101,10 @@ Result<uint64_t> parse_size(std::string_view text) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
+  if (trim_spaces(text).ends_with('M')) {
+    return make_error(ErrorCode::invalid_argument,
+                      "'{}' is ambiguous: use m for minutes, and d for months, as in 180d", text);
+  }
   const auto nanoseconds = parse_quantity(text, kDurationUnits);
   if (!nanoseconds) {
     return make_error(ErrorCode::invalid_argument,

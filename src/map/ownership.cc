@@ -62,7 +62,7 @@ class OwnershipMachine {
     const bool is_successor =
         !session.token.predecessors.empty() && !is_last_writer(state_, session);
     const bool is_contended = has_other_writer(volume_, session);
-    if (is_fenced_client(volume_, session.client) || (is_contended && !event.may_end_writer)) {
+    if (is_fenced_session(session) || (is_contended && !event.may_end_writer)) {
       // The session will cache blocks that the writer changes under its present claim.
       if (is_contended && !event.is_new_token) raise_claim();
       return make_refusal(session);
@@ -132,7 +132,8 @@ class OwnershipMachine {
 
   OwnershipDecision operator()(const EvictEvent&) {
     if (volume_.has_owner()) {
-      volume_.fences.owners.push_back(std::exchange(volume_.owner, {}));
+      if (!is_fenced_client(volume_, volume_.owner)) volume_.fences.owners.push_back(volume_.owner);
+      volume_.owner.clear();
       volume_.fences.addition_revision = Revision{std::to_underlying(revision_) + 1};
     }
     end_all_sessions(state_.writer || volume_.is_shared);
@@ -159,8 +160,16 @@ class OwnershipMachine {
     return is_owner_session(state_, session) || has_unchanged_history(state_, session.token);
   }
 
+  /// A transfer that began after the fence of its host is not the writer that was fenced.
+  bool is_fenced_session(const SessionIdentity& session) const {
+    const bool is_later_transfer = volume_.transfer &&
+                                   volume_.transfer->token == session.token.id &&
+                                   has_eligible_token(session);
+    return is_fenced_client(volume_, session.client) && !is_later_transfer;
+  }
+
   bool may_own(const SessionIdentity& session, bool is_succession) const {
-    return has_eligible_token(session) && !is_fenced_client(volume_, session.client) &&
+    return has_eligible_token(session) && !is_fenced_session(session) &&
            may_write_contents(volume_, session.token.id) &&
            (!volume_.has_owner() || volume_.owner == session.client ||
             (is_succession && succeeds_owner(state_, session.token)));

@@ -32,11 +32,12 @@ void complete_creation(VolumeRecord& volume, size_t member_index, RetentionTime 
   seal_layer(volume, {.uuid = compute_snapshot_uuid(creation.id, member_index),
                       .name = creation.name,
                       .size_bytes = volume.size_bytes,
-                      .creation_time = now.wall_time,
+                      .creation_time = creation.attempt_time.value_or(now.wall_time),
                       .group = creation.group,
                       .expiry_time = add_duration(creation.options.keep_duration),
                       .lock_end_time = add_duration(creation.options.lock_duration),
-                      .fenced_writer = creation.fenced_writer});
+                      .fenced_writer = creation.fenced_writer,
+                      .is_superseded = creation.is_superseded});
   if (volume.mirror.role == MirrorRole::demoted && volume.mirror.last_snapshot == Uuid()) {
     volume.mirror.last_snapshot = volume.snapshots.records.back().uuid;
   }
@@ -91,22 +92,24 @@ Result<void> check_snapshot_support(const VolumeRecord& volume, const SnapshotOp
   return {};
 }
 
-Result<void> check_snapshot_admission(const VolumeRecord& volume, const std::string& name) {
+Result<void> check_snapshot_admission(const VolumeRecord& volume, const std::string& name,
+                                      bool is_reserved) {
   EVAC_TRY(validate_name("snapshot", name, kMaximumSnapshotNameLength));
   if (std::ranges::count(volume.snapshots.records, name, &SnapshotRecord::name) > 0) {
     return make_error(ErrorCode::already_exists, "snapshot '{}/{}' already exists", volume.name,
                       name);
   }
-  if (volume.snapshots.records.size() < kMaximumBoundaryCount) return {};
+  const size_t maximum_count = kMaximumBoundaryCount + (is_reserved ? kReservedSnapshotCount : 0);
+  if (volume.snapshots.records.size() < maximum_count) return {};
   return make_error(ErrorCode::invalid_argument,
                     "volume '{}' has the maximum of {} snapshots; delete one first", volume.name,
-                    kMaximumBoundaryCount);
+                    maximum_count);
 }
 
 Result<void> request_snapshot(std::span<VolumeRecord> members, const SnapshotCreation& creation) {
   for (const VolumeRecord& volume : members) {
     EVAC_TRY(check_snapshot_support(volume, creation.options));
-    EVAC_TRY(check_snapshot_admission(volume, creation.name));
+    EVAC_TRY(check_snapshot_admission(volume, creation.name, creation.is_reserved));
     EVAC_TRY(check_not_secondary(volume));
     EVAC_TRY(check_complete(volume));
     if (volume.snapshots.creation) {
@@ -141,6 +144,7 @@ void advance_snapshot_creation(std::span<VolumeRecord> members, Revision revisio
     for (VolumeRecord& volume : members) {
       open_layer(volume, revision);
       ++volume.snapshots.creation->attempt_count;
+      volume.snapshots.creation->attempt_time = now.wall_time;
     }
   }
   if (count_members(WriterProgress::completed) == members.size()) {
@@ -165,9 +169,15 @@ void abandon_snapshot_creation(VolumeRecord& volume) {
   volume.snapshots.creation.reset();
 }
 
+Result<void> check_idle(const VolumeRecord& volume) {
+  if (volume.is_settled() && !has_claimed_generation(volume) && !has_pending_boundary(volume))
+    return {};
+  return make_error(ErrorCode::retry, "the replicas have not decided all writes to volume '{}'",
+                    volume.name);
+}
+
 void add_idle_snapshot(VolumeRecord& volume, SnapshotRecord snapshot, Revision revision) {
-  EVAC_CHECK(volume.is_settled() && !has_claimed_generation(volume) &&
-             !has_pending_boundary(volume));
+  EVAC_CHECK(check_idle(volume).has_value());
   open_layer(volume, revision);
   seal_layer(volume, std::move(snapshot));
 }

@@ -23,8 +23,10 @@ Duration get_pause_timeout(const SnapshotCreation& creation);
 
 /// Fails for a shared volume, and for a reserved one unless `options` allow it.
 Result<void> check_snapshot_support(const VolumeRecord& volume, const SnapshotOptions& options);
-/// Fails if `volume` cannot have another snapshot named `name`.
-Result<void> check_snapshot_admission(const VolumeRecord& volume, const std::string& name);
+/// Fails if `volume` cannot have another snapshot named `name`. With `is_reserved`, it may use the
+/// kReservedSnapshotCount.
+Result<void> check_snapshot_admission(const VolumeRecord& volume, const std::string& name,
+                                      bool is_reserved = false);
 /// Adds `creation` to its `members`. ErrorCode::retry while one of them has another.
 Result<void> request_snapshot(std::span<VolumeRecord> members, const SnapshotCreation& creation);
 /// Records the report of the writer of `generation` about the attempt that has opened `layer`. An
@@ -39,8 +41,9 @@ void advance_snapshot_creation(std::span<VolumeRecord> members, Revision revisio
 void abort_snapshot_attempt(VolumeRecord& volume);
 void abandon_snapshot_creation(VolumeRecord& volume);
 
-/// Adds a ready snapshot with the details of `snapshot`. Precondition: `volume` is settled, and has
-/// neither a claimed generation nor a pending boundary.
+/// ErrorCode::retry unless `volume` is settled, without a claimed generation or a pending boundary.
+Result<void> check_idle(const VolumeRecord& volume);
+/// Adds a ready snapshot with the details of `snapshot`. Precondition: check_idle succeeds.
 void add_idle_snapshot(VolumeRecord& volume, SnapshotRecord snapshot, Revision revision);
 
 }  // namespace evac

@@ -14,6 +14,12 @@ namespace evac {
 inline constexpr size_t kMaximumSnapshotNameLength = 64;
 inline constexpr size_t kMaximumGroupVolumeCount = 16;
 inline constexpr Duration kDefaultWriterTimeout = 5s;
+/// The snapshots that role changes and reverts can take beyond kMaximumBoundaryCount.
+inline constexpr size_t kReservedSnapshotCount = 16;
+/// How long both clusters keep the snapshot of a promotion, which is the base of a failback.
+inline constexpr Duration kFailbackBaseRetention = std::chrono::days(30);
+/// Of `promoted-TIME` and `reverted-TIME`, which repeat the contents of an earlier snapshot.
+inline constexpr Duration kRepeatedContentsRetention = std::chrono::days(1);
 
 /// One instant on both clocks. Only `cluster_time` decides; see map/cluster_time.h.
 struct RetentionTime {
@@ -36,6 +42,7 @@ struct SnapshotRecord {
   Uuid uuid;
   std::string name;
   uint64_t size_bytes = 0;
+  /// The snapshot has every write that was acknowledged before this time.
   WallTime creation_time;
   /// Empty unless it was taken together with the other volumes of this group.
   std::string group;
@@ -44,6 +51,9 @@ struct SnapshotRecord {
   std::vector<std::string> holds;
   /// The owner whose silence needed a barrier, if any.
   std::string fenced_writer;
+  /// The volume's contents do not descend from this snapshot, as after a revert to an earlier one.
+  /// It never becomes the last snapshot of a secondary, unless the source's role names it.
+  bool is_superseded = false;
   UnknownFields unknown_fields;
 };
 
@@ -90,6 +100,11 @@ struct SnapshotCreation {
   /// At one instant of this attempt, the writers of all `members` were paused.
   bool has_group_paused = false;
   std::string fenced_writer;
+  /// When the present attempt has opened its layer.
+  std::optional<WallTime> attempt_time;
+  bool is_superseded = false;
+  /// It may use the kReservedSnapshotCount.
+  bool is_reserved = false;
 };
 
 /// A schedule. That of a group is in the records of all its volumes.
@@ -109,6 +124,9 @@ struct SnapshotPolicy {
   bool has_high_growth = false;
 };
 
+/// The length of SnapshotCatalog::deleted_uuids.
+inline constexpr size_t kMaximumDeletedUuidCount = 16;
+
 struct SnapshotCatalog {
   static constexpr size_t kPositionalFieldCount = 1;
 
@@ -124,6 +142,8 @@ struct SnapshotCatalog {
   /// Of the latest deleted snapshots, oldest first. A delayed retry of the request for one of them
   /// would otherwise give its UUID to other contents.
   std::vector<Uuid> deleted_uuids;
+  /// Counts all additions to `deleted_uuids`.
+  uint64_t deletion_count = 0;
   UnknownFields unknown_fields;
 };
 
@@ -153,7 +173,8 @@ struct MirrorProgress {
 
   bool operator==(const MirrorProgress&) const = default;
 
-  /// The shortest period of the source's policies, or zero if it takes no scheduled snapshots.
+  /// The shortest period of the source's policies. It outlasts their removal, and is zero if the
+  /// source has had none, or is demoted.
   Duration source_period{};
   uint64_t remaining_bytes = 0;
   std::string last_error;
@@ -173,6 +194,11 @@ struct MirrorState {
   /// complete pull, or the final one of a demotion. Zero until there is one.
   Uuid last_snapshot;
   MirrorProgress progress;
+  /// Of a secondary: the limit that `last_snapshot` has in the source, if known. Layer::base if it
+  /// was not pulled from this source.
+  std::optional<Layer> source_limit;
+  /// When the volume became a secondary.
+  WallTime start_time;
 };
 
 }  // namespace evac

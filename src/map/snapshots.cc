@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <functional>
+#include <map>
 
 #include "map/names.h"
 
@@ -78,6 +79,36 @@ std::vector<SnapshotRecord> list_ready_snapshots(const VolumeRecord& volume) {
     if (is_ready_snapshot(volume, snapshot)) snapshots.push_back(snapshot);
   }
   return snapshots;
+}
+
+std::vector<SnapshotSet> list_snapshot_sets(std::span<const VolumeRecord> volumes) {
+  std::vector<SnapshotSet> sets;
+  std::map<uint64_t, size_t> indices_by_creation;
+  for (SnapshotRecord& snapshot : list_ready_snapshots(volumes.front())) {
+    indices_by_creation[snapshot.uuid.high] = sets.size();
+    sets.push_back({std::move(snapshot)});
+  }
+  for (size_t member_index = 1; member_index < volumes.size(); ++member_index) {
+    for (SnapshotRecord& snapshot : list_ready_snapshots(volumes[member_index])) {
+      const auto found = indices_by_creation.find(snapshot.uuid.high);
+      if (found != indices_by_creation.end() && sets[found->second].size() == member_index)
+        sets[found->second].push_back(std::move(snapshot));
+    }
+  }
+  std::erase_if(sets, [&](const SnapshotSet& set) { return set.size() != volumes.size(); });
+  return sets;
+}
+
+bool is_current_snapshot(const VolumeRecord& volume, const SnapshotRecord& snapshot) {
+  const std::vector<Layer> limits = list_limits(volume.layers, SnapshotState::ready);
+  return !snapshot.is_superseded && !limits.empty() && limits.back() == snapshot.limit;
+}
+
+void supersede_later_snapshots(VolumeRecord& volume, Uuid uuid) {
+  bool is_later = uuid == Uuid();
+  for (SnapshotRecord& snapshot : volume.snapshots.records) {
+    if (is_later || snapshot.uuid == uuid) snapshot.is_superseded = std::exchange(is_later, true);
+  }
 }
 
 std::vector<Layer> list_limits(const VolumeLayers& layers, SnapshotState state) {
@@ -157,13 +188,13 @@ void remove_snapshots(VolumeRecord& volume, const std::vector<Layer>& limits) {
   const auto is_removed = [&](const auto& element) {
     return std::ranges::count(limits, element.limit) > 0;
   };
-  // A retry ends with its connection, so only the latest deletions can meet one.
-  constexpr size_t kMaximumDeletedCount = 16;
   std::vector<Uuid>& deleted_uuids = volume.snapshots.deleted_uuids;
   for (const SnapshotRecord& snapshot : volume.snapshots.records) {
     if (!is_removed(snapshot)) continue;
-    if (deleted_uuids.size() == kMaximumDeletedCount) deleted_uuids.erase(deleted_uuids.begin());
+    if (deleted_uuids.size() == kMaximumDeletedUuidCount)
+      deleted_uuids.erase(deleted_uuids.begin());
     deleted_uuids.push_back(snapshot.uuid);
+    ++volume.snapshots.deletion_count;
   }
   std::erase_if(volume.layers.boundaries, is_removed);
   std::erase_if(volume.snapshots.records, is_removed);
@@ -182,6 +213,14 @@ Result<void> lock_snapshot(VolumeRecord& volume, Uuid uuid, RetentionTime end_ti
   }
   find_mutable_snapshot(volume, uuid)->lock_end_time = end_time;
   return {};
+}
+
+void postpone_expiry(VolumeRecord& volume, Uuid uuid, RetentionTime expiry_time) {
+  SnapshotRecord* snapshot = find_mutable_snapshot(volume, uuid);
+  if (snapshot != nullptr && snapshot->expiry_time &&
+      snapshot->expiry_time->cluster_time < expiry_time.cluster_time) {
+    snapshot->expiry_time = expiry_time;
+  }
 }
 
 Result<void> hold_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold) {
@@ -211,6 +250,12 @@ Result<void> check_revertible(const VolumeRecord& volume) {
 
 void record_settings_change(VolumeRecord& volume, Revision revision) {
   volume.snapshots.settings_revision = Revision{std::to_underlying(revision) + 1};
+}
+
+bool needs_final_snapshot(std::span<const VolumeRecord> volumes) {
+  return !std::ranges::all_of(volumes, has_final_snapshot) &&
+         std::ranges::none_of(
+             volumes, [](const VolumeRecord& volume) { return volume.transfer.has_value(); });
 }
 
 void leave_group(VolumeRecord& volume) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "map/volume_record.h"
 
 /// Finds, protects and deletes the snapshots of one volume's record.
@@ -29,6 +31,19 @@ Result<SnapshotRecord> find_ready_snapshot(const VolumeRecord& volume, std::stri
 Result<SnapshotRecord> find_ready_snapshot(const VolumeRecord& volume, Uuid uuid);
 /// Oldest first.
 std::vector<SnapshotRecord> list_ready_snapshots(const VolumeRecord& volume);
+/// One snapshot for each of several volumes, in their order, that shows one instant.
+using SnapshotSet = std::vector<SnapshotRecord>;
+/// True if one creation has taken both snapshots, whatever their names; see compute_snapshot_uuid.
+inline bool has_same_creation(const SnapshotRecord& left, const SnapshotRecord& right) {
+  return left.uuid.high == right.uuid.high;
+}
+/// Returns the sets that are ready on all of `volumes`, oldest first.
+std::vector<SnapshotSet> list_snapshot_sets(std::span<const VolumeRecord> volumes);
+/// True if `snapshot` is the newest ready one of `volume`, and is not superseded.
+bool is_current_snapshot(const VolumeRecord& volume, const SnapshotRecord& snapshot);
+/// Records that the contents of `volume` descend from its snapshot `uuid`, and from no later one.
+/// With a `uuid` of zero, they descend from none.
+void supersede_later_snapshots(VolumeRecord& volume, Uuid uuid);
 inline size_t count_ready_snapshots(const VolumeRecord& volume) {
   return std::ranges::count(volume.layers.boundaries, SnapshotState::ready, &Boundary::state);
 }
@@ -61,6 +76,8 @@ void remove_snapshots(VolumeRecord& volume, const std::vector<Layer>& limits);
 
 /// Refuses a lock that would end before the present one.
 Result<void> lock_snapshot(VolumeRecord& volume, Uuid uuid, RetentionTime end_time);
+/// Has no effect if the snapshot does not exist, or expires after `expiry_time` or never.
+void postpone_expiry(VolumeRecord& volume, Uuid uuid, RetentionTime expiry_time);
 Result<void> hold_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold);
 /// Has no effect if the snapshot or the hold does not exist.
 void release_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold);
@@ -70,6 +87,16 @@ Result<void> check_revertible(const VolumeRecord& volume);
 /// Call it after a change of the group, the policies, the transfer or the role of `volume`, which
 /// the map has at `revision`.
 void record_settings_change(VolumeRecord& volume, Revision revision);
+/// True if `volume` is demoted, and a snapshot has its contents.
+inline bool has_final_snapshot(const VolumeRecord& volume) {
+  return volume.mirror.role == MirrorRole::demoted && volume.mirror.last_snapshot != Uuid();
+}
+/// True if the demoted `volumes` are complete, and not all of them have a final snapshot.
+bool needs_final_snapshot(std::span<const VolumeRecord> volumes);
+/// True if `volume` is partial, and has no snapshot to which a promotion could return.
+inline bool lacks_complete_pull(const VolumeRecord& volume) {
+  return volume.transfer && volume.mirror.last_snapshot == Uuid();
+}
 /// Also removes the policies of the group. The snapshots stay.
 void leave_group(VolumeRecord& volume);
 

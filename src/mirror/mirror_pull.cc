@@ -4,6 +4,7 @@
 #include "client/volume_transfer.h"
 #include "map/snapshot_creation.h"
 #include "map/snapshots.h"
+#include "mirror/pull_plan.h"
 #include "protocol/mirror_messages.h"
 
 namespace evac {
@@ -14,11 +15,12 @@ constexpr Duration kProgressReportInterval = 5s;
 /// Covers the sweep after the pull of a gateway that has died.
 constexpr Duration kPullCompletionTimeout = 10min;
 
-/// Returns the shortest time between the scheduled snapshots of `volume`, or zero without any.
-Duration find_snapshot_period(const VolumeRecord& volume) {
-  if (volume.mirror.role == MirrorRole::secondary) return volume.mirror.progress.source_period;
-  const std::vector<SnapshotPolicy>& policies = volume.snapshots.policies;
-  if (volume.mirror.role == MirrorRole::demoted || policies.empty()) return 0s;
+/// Returns MirrorProgress::source_period for the secondary `copy` of `source`.
+Duration find_snapshot_period(const VolumeRecord& source, const VolumeRecord& copy) {
+  if (source.mirror.role == MirrorRole::secondary) return source.mirror.progress.source_period;
+  if (source.mirror.role == MirrorRole::demoted) return 0s;
+  const std::vector<SnapshotPolicy>& policies = source.snapshots.policies;
+  if (policies.empty()) return copy.mirror.progress.source_period;
   return std::ranges::min(policies, {}, &SnapshotPolicy::period).period;
 }
 
@@ -34,8 +36,7 @@ SnapshotRecord describe_copy(SnapshotRecord snapshot, std::string name, Retentio
   return snapshot;
 }
 
-/// One pull of all volumes of a mirror. Its vectors have one element for each, in the order of
-/// their names.
+/// One pull of a mirror. `holders_` has one element for each volume, in the order of their names.
 class MirrorPull {
  public:
   MirrorPull(VolumeClient& client, MirrorSource& source, ListSnapshotsRequest::Response local,
@@ -47,48 +48,56 @@ class MirrorPull {
     }
   }
 
-  Task<Result<void>> run() {
-    const std::optional<SnapshotSet> newest = find_current_set(remote_.volumes);
-    const auto is_current = [](const VolumeRecord& copy, const SnapshotRecord& snapshot) {
-      return !copy.transfer && copy.mirror.last_snapshot == snapshot.uuid;
-    };
-    if (newest && !std::ranges::equal(local_.volumes, *newest, is_current)) {
-      const Result<void> result = co_await copy_set(*newest);
+  /// Returns PullPlan::is_intermediate.
+  Task<Result<bool>> run() {
+    for (size_t index = 0; index < holders_.size(); ++index) {
+      // The check of the lag needs the period also if no pull succeeds.
+      const MirrorProgress progress = local_.volumes[index].mirror.progress;
+      EVAC_CO_TRY(co_await report_progress(index, progress.remaining_bytes, progress.last_error));
+    }
+    const PullPlan plan =
+        EVAC_CO_TRY(plan_next_pull(remote_.volumes, local_.volumes, remote_.now.cluster_time));
+    if (!plan.copies.empty()) {
+      const Result<void> result = co_await copy_snapshots(plan.copies);
       // The next pull then waits for no timeout.
       for (const TransferTarget& target : targets_) co_await target.volume->close();
       EVAC_CO_TRY(result);
-      for (size_t index = 0; index < holders_.size(); ++index) {
-        EVAC_CO_TRY(
-            co_await holders_[index].hold_only((*newest)[index].uuid, (*newest)[index].uuid));
-      }
+    }
+    if (plan.is_intermediate) co_return true;
+    for (const auto& [index, snapshot, base] : plan.copies) {
+      EVAC_CO_TRY(co_await holders_[index].hold_only(snapshot.uuid, snapshot.uuid));
     }
     for (size_t index = 0; index < holders_.size(); ++index) {
       EVAC_CO_TRY(co_await report_progress(index, 0));
     }
-    co_return {};
+    co_return false;
   }
 
  private:
-  Task<Result<void>> copy_set(const SnapshotSet& snapshots) {
-    const std::optional<SnapshotSet> bases = find_common_set(remote_.volumes, local_.volumes);
-    const std::string name = make_unused_name(snapshots.front().name, local_.volumes);
+  Task<Result<void>> copy_snapshots(const std::vector<PlannedCopy>& copies) {
+    const std::string name = make_unused_name(copies.front().snapshot.name, local_.volumes);
     FinishPullRequest request;
-    for (size_t index = 0; index < snapshots.size(); ++index) {
+    for (const auto& [index, snapshot, base] : copies) {
       const VolumeRecord& copy = local_.volumes[index];
-      const SnapshotRecord& snapshot = snapshots[index];
-      if (find_snapshot(copy, snapshot.uuid) == nullptr)
-        EVAC_CO_TRY(check_snapshot_admission(copy, name));
+      const VolumeRecord& source = remote_.volumes[index];
+      if (find_snapshot(copy, snapshot.uuid) == nullptr) {
+        const bool is_final =
+            has_final_snapshot(source) && source.mirror.last_snapshot == snapshot.uuid;
+        EVAC_CO_TRY(check_snapshot_admission(copy, name, is_final));
+      }
       EVAC_CO_TRY(co_await open_target(copy, snapshot));
       request.members.push_back({{copy.id, targets_.back().record.transfer->token},
                                  describe_copy(snapshot, name, remote_.now)});
     }
-    for (size_t index = 0; index < snapshots.size(); ++index) {
-      const Uuid uuid = snapshots[index].uuid;
-      EVAC_CO_TRY(co_await holders_[index].hold_only(uuid, bases ? (*bases)[index].uuid : uuid));
+    for (const auto& [index, snapshot, base] : copies) {
+      // Its lock keeps a superseded snapshot. The last one is the base of a failback.
+      if (snapshot.is_superseded) continue;
+      const Uuid last = local_.volumes[index].mirror.last_snapshot;
+      const bool has_last = find_snapshot(remote_.volumes[index], last) != nullptr;
+      EVAC_CO_TRY(co_await holders_[index].hold_only(snapshot.uuid, has_last ? last : base));
     }
-    for (size_t index = 0; index < snapshots.size(); ++index) {
-      EVAC_CO_TRY(
-          co_await copy_volume(index, snapshots[index], bases ? &(*bases)[index] : nullptr));
+    for (size_t index = 0; index < copies.size(); ++index) {
+      EVAC_CO_TRY(co_await copy_volume(copies[index], targets_[index]));
     }
     for (const TransferTarget& target : targets_) co_await target.volume->close();
     EVAC_CO_TRY(co_await client_.get_controllers().call(request, kPullCompletionTimeout));
@@ -110,13 +119,13 @@ class MirrorPull {
     co_return {};
   }
 
-  Task<Result<void>> copy_volume(size_t index, const SnapshotRecord& snapshot,
-                                 const SnapshotRecord* base) {
+  Task<Result<void>> copy_volume(const PlannedCopy& planned, const TransferTarget& target) {
+    const size_t index = planned.volume_index;
+    const SnapshotRecord& snapshot = planned.snapshot;
     const VolumeRecord& copy = local_.volumes[index];
     const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await source_.get_client().open_volume(
         copy.name + '/' + snapshot.name, {.volume_uuid = snapshot.uuid}));
-    const ChangedRanges changes =
-        EVAC_CO_TRY(co_await list_changed_ranges(*source, base != nullptr ? base->uuid : Uuid()));
+    const ChangedRanges changes = EVAC_CO_TRY(co_await list_changed_ranges(*source, planned.base));
     uint64_t remaining_bytes = count_data_bytes(changes);
     const auto report_periodically = [&]() -> Task<void> {
       for (Duration delay = 1s;; delay = kProgressReportInterval) {
@@ -126,16 +135,17 @@ class MirrorPull {
     };
     TaskScope reporter;
     reporter.spawn(report_periodically());
-    co_return co_await copy_changes(client_, *source, changes, targets_[index],
-                                    base != nullptr ? base->uuid : Uuid(),
+    co_return co_await copy_changes(client_, *source, changes, target, planned.base,
                                     [&](uint64_t copied_bytes, uint64_t total_bytes) {
                                       remaining_bytes = total_bytes - copied_bytes;
                                     });
   }
 
-  Task<Result<void>> report_progress(size_t index, uint64_t remaining_bytes) {
+  Task<Result<void>> report_progress(size_t index, uint64_t remaining_bytes,
+                                     std::string last_error = "") {
     VolumeRecord& copy = local_.volumes[index];
-    const MirrorProgress progress{find_snapshot_period(remote_.volumes[index]), remaining_bytes};
+    const MirrorProgress progress{find_snapshot_period(remote_.volumes[index], copy),
+                                  remaining_bytes, std::move(last_error)};
     if (std::exchange(copy.mirror.progress, progress) == progress) co_return {};
     EVAC_CO_TRY(co_await client_.get_controllers().call(ReportMirrorRequest{copy.id, progress}));
     co_return {};
@@ -151,12 +161,14 @@ class MirrorPull {
 
 }  // namespace
 
-Task<Result<void>> pull_newest_snapshot(VolumeClient& client, MirrorSource& source,
-                                        std::string target) {
-  auto local = EVAC_CO_TRY(co_await client.get_controllers().call(ListSnapshotsRequest{target}));
-  auto remote = EVAC_CO_TRY(co_await source.fetch_volumes(target, local.volumes));
-  MirrorPull pull(client, source, std::move(local), std::move(remote));
-  co_return co_await pull.run();
+Task<Result<void>> pull_snapshots(VolumeClient& client, MirrorSource& source, std::string target) {
+  for (bool is_intermediate = true; is_intermediate;) {
+    auto local = EVAC_CO_TRY(co_await client.get_controllers().call(ListSnapshotsRequest{target}));
+    auto remote = EVAC_CO_TRY(co_await source.fetch_volumes(target, local.volumes));
+    MirrorPull pull(client, source, std::move(local), std::move(remote));
+    is_intermediate = EVAC_CO_TRY(co_await pull.run());
+  }
+  co_return {};
 }
 
 }  // namespace evac

@@ -4,10 +4,9 @@
 
 namespace evac {
 
-/// Brings the secondaries of `target` to the newest snapshot in `source`, unless they have it, and
+/// Pulls the snapshots that the secondaries of `target` lack, as plan_next_pull selects them, and
 /// reports the progress to their controllers. ErrorCode::conflict or ErrorCode::fenced if another
 /// gateway or a command has taken over.
-Task<Result<void>> pull_newest_snapshot(VolumeClient& client, MirrorSource& source,
-                                        std::string target);
+Task<Result<void>> pull_snapshots(VolumeClient& client, MirrorSource& source, std::string target);
 
 }  // namespace evac

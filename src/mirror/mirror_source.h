@@ -6,17 +6,6 @@
 
 namespace evac {
 
-/// One snapshot for each of several volumes, in their order, that shows one instant.
-using SnapshotSet = std::vector<SnapshotRecord>;
-
-/// Returns the set that secondaries of `sources` are to have. For primaries it is the newest one.
-/// The contents of other volumes can be those of an earlier snapshot.
-std::optional<SnapshotSet> find_current_set(std::span<const VolumeRecord> sources);
-/// Returns the newest set of `sources` that is also ready on `copies`, which have the same order,
-/// and is not later than their current set.
-std::optional<SnapshotSet> find_common_set(std::span<const VolumeRecord> sources,
-                                           std::span<const VolumeRecord> copies);
-
 /// The connections to the cluster from which secondaries pull.
 class MirrorSource {
  public:

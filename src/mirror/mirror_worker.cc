@@ -57,7 +57,7 @@ class MirrorWorker {
     if (!sources_.contains(path))
       sources_.emplace(path, EVAC_CO_TRY(MirrorSource::open_cluster(path)));
     const std::shared_ptr<MirrorSource> source = sources_.at(path);
-    co_return co_await pull_newest_snapshot(client_, *source, target);
+    co_return co_await pull_snapshots(client_, *source, target);
   }
 
   Task<void> report_failure(const VolumeRecord& volume, const Error& error) {

@@ -23,6 +23,9 @@ struct SetMirrorRoleRequest {
   std::vector<SnapshotReference> last_snapshots;
   /// For a secondary: the MirrorState::source_uuid of each volume.
   std::vector<SnapshotReference> source_uuids;
+  /// The same commit requests it. A demotion does so if it needs a final snapshot, and fails if
+  /// that is refused. A promotion then proceeds without it.
+  std::optional<CreateSnapshotRequest> snapshot;
 };
 
 /// A BeginTransferRequest for a secondary. ErrorCode::conflict while another gateway pulls.
@@ -34,7 +37,8 @@ struct BeginPullRequest {
   BeginTransferRequest transfer;
 };
 
-/// Makes all volumes of a mirror complete, and takes their snapshots, in one transaction.
+/// Makes all volumes of a mirror complete, and takes their snapshots, in one transaction. With a
+/// superseded snapshot, a volume stays partial, and keeps its last snapshot.
 struct FinishPullRequest {
   static constexpr Method kMethod = Method::finish_pull;
   static constexpr size_t kPositionalFieldCount = 1;
@@ -42,7 +46,7 @@ struct FinishPullRequest {
     static constexpr size_t kPositionalFieldCount = 2;
 
     FinishTransferRequest transfer;
-    /// The cluster times of its expiry and lock count from now.
+    /// It has the source's limit. The cluster times of its expiry and lock count from now.
     SnapshotRecord snapshot;
   };
   using Response = EmptyResponse;

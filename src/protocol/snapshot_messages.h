@@ -17,6 +17,12 @@ struct CreateSnapshotRequest {
     std::vector<std::string> volumes;
     std::vector<std::string> fenced_writers;
   };
+  struct Observation {
+    static constexpr size_t kPositionalFieldCount = 2;
+
+    VolumeId volume = VolumeId::none;
+    uint64_t deletion_count = 0;
+  };
 
   /// The name of a volume or of a group.
   std::string target;
@@ -24,6 +30,14 @@ struct CreateSnapshotRequest {
   /// Random; equal in the retries of one request. The first volume's snapshot has this UUID.
   Uuid id;
   SnapshotOptions options;
+  /// The volume of `target` with the lowest id, before the first attempt. The request fails once
+  /// that volume could have forgotten the UUID of a snapshot that an earlier attempt has created.
+  std::optional<Observation> observation;
+  /// The snapshot keeps contents that a revert or a mirror is about to replace.
+  bool is_superseded = false;
+  /// For a role change: it may use the kReservedSnapshotCount, and exceed the limit of an extent's
+  /// growth. Ignored for a restricted sender.
+  bool is_reserved = false;
 };
 
 /// A leader abandons a creation that it has seen for this long.
@@ -108,7 +122,7 @@ struct SetGroupRequest {
   using Response = EmptyResponse;
 
   std::string name;
-  /// None deletes the group. The members of an existing group cannot change otherwise.
+  /// None deletes the group. Otherwise the members of a group change only while all are demoted.
   std::vector<std::string> volumes;
 };
 
@@ -167,6 +181,9 @@ struct FinishTransferRequest {
 
   VolumeId volume = VolumeId::none;
   TokenId token = TokenId::none;
+  /// For the revert of a primary: the UUID, name and group of a snapshot that the same commit
+  /// takes, unless the volume can have no further one.
+  std::optional<SnapshotRecord> snapshot;
 };
 
 }  // namespace evac

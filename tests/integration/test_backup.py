@@ -91,11 +91,13 @@ def test_revert_keeps_the_size_all_snapshots_and_the_former_contents(module_clus
     assert "owner" in get_error(cluster, "volume", "revert", "reverted", "s0")
     handle.shutdown()
     wait_for_release(cluster, "reverted")
-    kept = cluster.run_json("volume", "revert", "reverted", "s0")["before_revert_snapshot"]
+    first = cluster.run_json("volume", "revert", "reverted", "s0")
+    kept = first["before_revert_snapshot"]
     assert_contents(cluster.connect("reverted"), states[0].ljust(6 * MIB, b"\0"))
     assert_contents(connect_snapshot(cluster, f"reverted/{kept}"), latest)
-    cluster.run("volume", "revert", "reverted", "s2", "--discard-changes")
-    assert list_snapshot_names(cluster, "reverted") == ["s0", "s1", "s2", kept]
+    second = cluster.run_json("volume", "revert", "reverted", "s2", "--discard-changes")
+    assert list_snapshot_names(cluster, "reverted") == [
+        "s0", "s1", "s2", kept, first["reverted_snapshot"], second["reverted_snapshot"]]
     changed = change_volume(cluster, "reverted", states[2], [1])
     assert_contents(cluster.connect("reverted"), changed)
 
@@ -116,7 +118,8 @@ def test_interrupted_revert_clone_and_restore_are_partial_until_repeated(cluster
         assert_contents(connect_snapshot(cluster, "scans/first"), contents)
         cluster.run(*command)
         assert_contents(cluster.connect(name), contents)
-    assert len(list_snapshot_names(cluster, "scans")) == 2
+    assert [name.rsplit("-", 1)[0] for name in list_snapshot_names(cluster, "scans")] == [
+        "first", "before-revert", "reverted"]
     assert "exists" in get_error(cluster, "volume", "clone", "scans/first", "clone")
 
 
@@ -216,7 +219,8 @@ def test_revert_keeps_its_expired_snapshot_until_it_is_complete(cluster):
     cluster.run("snapshot", "create", "scans/good", "--keep", "1ms")
     change_volume(cluster, "scans", contents, list(range(0, 256, 2)))
     interrupt_transfer(cluster, "scans", "volume", "revert", "scans", "good")
-    cluster.run("snapshot", "release", "scans/good", "revert")
+    [hold] = cluster.run_json("snapshot", "list", "scans")[0]["holds"]
+    cluster.run("snapshot", "release", "scans/good", hold)
     assert "exists" in get_error(cluster, "volume", "clone", "scans/good", "scans")
     assert "being reverted" in get_error(cluster, "snapshot", "delete", "scans/good")
     cluster.run("volume", "revert", "scans", "good")

@@ -6,6 +6,7 @@ import pytest
 from background import set_disk_latency
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
+from mirror_sites import get_mirror, wait_for_pull
 from snapshot_data import (
     change_volume, connect_snapshot, get_error, list_snapshot_names, wait_for_release,
     write_in_order,
@@ -15,18 +16,6 @@ from test_map_recovery import wait_for_check
 from volume_data import assert_contents, create_filled_volume
 
 SMALL_CLUSTER = {"servers": 3, "racks": 3}
-
-
-def get_mirror(cluster, name):
-    return cluster.run_json("mirror", "status", name)[0]
-
-
-def wait_for_pull(cluster, name, snapshot):
-    def is_pulled():
-        status = get_mirror(cluster, name)
-        return (status["last_snapshot"], status["state"]) == (snapshot, "idle")
-
-    wait_until(is_pulled, f"the pull of {snapshot}")
 
 
 def assert_refuses_writes(cluster, name):

@@ -45,8 +45,8 @@ class SnapshotLossTest : public MapRecoveryTest {
     EXPECT_EQ(count_data_bytes(changes), lost_count * kExtentSize + intact_count * kBlockSize);
 
     const std::vector volumes{*load_map().find_volume(id_)};
-    const Result<void> reverted =
-        co_await revert_to_snapshot(*client, volumes, "first", "revert", {});
+    const RevertPlan plan{volumes, {*find_snapshot(volumes.front(), base_)}, "revert"};
+    const Result<void> reverted = co_await revert_to_snapshot(*client, plan, {});
     EXPECT_THAT(reverted ? "" : reverted.error().message, testing::HasSubstr("accept-loss"));
     EXPECT_FALSE(load_map().find_volume(id_)->transfer);
     co_return {};

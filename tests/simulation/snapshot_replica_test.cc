@@ -253,6 +253,28 @@ TEST_F(SnapshotReplicaTest, DelayedRetryDoesNotCreateADeletedSnapshotAgain) {
   });
 }
 
+TEST_F(SnapshotReplicaTest, DelayedRetryFailsOnceTheVolumeHasForgottenItsUuid) {
+  run_volume_script([&]() -> Task<Result<void>> {
+    const CreateSnapshotRequest request{
+        .target = "volume",
+        .name = "monday",
+        .id = get_random().draw_uuid(),
+        .observation = {{get_record().id, get_record().snapshots.deletion_count}}};
+    const auto create_and_delete_snapshots = [&]() -> Task<Result<void>> {
+      for (size_t count = 0; count < kMaximumDeletedUuidCount; ++count)
+        EVAC_CO_TRY(co_await delete_snapshot(EVAC_CO_TRY(co_await create_snapshot("other"))));
+      co_return {};
+    };
+    EVAC_CO_TRY(co_await create_and_delete_snapshots());
+    EVAC_CO_TRY(co_await client->get_controllers().call(request, 1min));
+    EVAC_CO_TRY(co_await delete_snapshot(find_ready_snapshot(get_record(), request.id).value()));
+    EVAC_CO_TRY(co_await create_and_delete_snapshots());
+    EXPECT_FALSE(co_await client->get_controllers().call(request, 1min));
+    EXPECT_EQ(find_snapshot(get_record(), request.id), nullptr);
+    co_return {};
+  });
+}
+
 TEST_F(SnapshotReplicaTest, MemberWithAnEarlierViewKeepsVersionsAndDoesNotSynchronize) {
   run_volume_script([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_value(0, 1));

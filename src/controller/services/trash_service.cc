@@ -140,10 +140,6 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
         if (request.is_purge) EVAC_TRY(check_purgeable(volume, get_cluster_time(state)));
         abandon_snapshot_creation(volume);
-        if (!volume.snapshots.group.empty()) {
-          leave_group(volume);
-          record_settings_change(volume, state.get_revision());
-        }
         apply_ownership_event(volume, EvictEvent{}, state.get_revision());
         add_name_release(transaction, state, volume);
         volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
@@ -203,6 +199,15 @@ Task<Result<EmptyResponse>> TrashService::restore_volume(const RestoreVolumeRequ
         EVAC_TRY(check_reference(*stored, request.reference));
         VolumeRecord volume = *stored;
         EVAC_TRY(assign_name(transaction, controller_, volume, request.name));
+        // A volume can have taken the name of a group whose members were all in the trash.
+        if (const std::string& group = volume.snapshots.group;
+            !group.empty() && (group == volume.name || state.find_volume(group) != nullptr)) {
+          leave_group(volume);
+          record_settings_change(volume, state.get_revision());
+        }
+        // The time in the trash was no failure of its policies.
+        for (SnapshotPolicy& policy : volume.snapshots.policies)
+          policy.start_time = get_wall_time();
         volume.state = VolumeState::ready;
         volume.trash_time_left = {};
         add_audited_change(transaction, state, volume, "restored", resolve_client_name(*peer));

@@ -21,6 +21,12 @@ Uuid find_referenced_uuid(const std::vector<SnapshotReference>& references, Volu
   return found != references.end() ? found->uuid : Uuid();
 }
 
+/// Makes a secondary partial, without a session that may write.
+void await_pull(VolumeRecord& volume) {
+  volume.transfer = {.command =
+                         fmt::format("evac mirror promote {} --force", volume.mirror.target)};
+}
+
 Result<void> demote_volume(VolumeRecord& volume, const SetMirrorRoleRequest& request) {
   EVAC_TRY(check_snapshot_support(volume, {.allows_thin = true}));
   if (volume.mirror.role == MirrorRole::secondary) {
@@ -39,33 +45,47 @@ Result<void> make_secondary(VolumeRecord& volume, const SetMirrorRoleRequest& re
     return make_error(ErrorCode::conflict, "volume '{}' is not demoted; see `evac mirror demote`",
                       volume.name);
   }
-  const Uuid last_snapshot = find_referenced_uuid(request.last_snapshots, volume.id);
-  if (last_snapshot != Uuid()) EVAC_TRY(find_ready_snapshot(volume, last_snapshot));
-  volume.mirror = {.target = request.target,
-                   .source = request.source,
-                   .source_uuid = find_referenced_uuid(request.source_uuids, volume.id),
-                   .last_snapshot = last_snapshot};
+  const Uuid common_snapshot = find_referenced_uuid(request.last_snapshots, volume.id);
+  if (common_snapshot != Uuid()) EVAC_TRY(find_ready_snapshot(volume, common_snapshot));
+  const MirrorState former = std::exchange(
+      volume.mirror, {.target = request.target,
+                      .source = request.source,
+                      .source_uuid = find_referenced_uuid(request.source_uuids, volume.id),
+                      .last_snapshot = common_snapshot,
+                      .start_time = get_wall_time()});
+  if (common_snapshot == Uuid()) {
+    volume.mirror.source_limit = Layer::base;
+    // A promotion needs a snapshot before the first pull ends. Those of other targets show
+    // different instants.
+    if (former.target == request.target || volume.name == request.target)
+      volume.mirror.last_snapshot = former.last_snapshot;
+  }
+  supersede_later_snapshots(volume, common_snapshot);
   // Its contents can differ from `last_snapshot` until the first pull.
-  volume.transfer = {.command = fmt::format("evac mirror promote {} --force", request.target)};
+  await_pull(volume);
   abandon_snapshot_creation(volume);
   return {};
 }
 
-Result<void> promote_volume(VolumeRecord& volume, const SetMirrorRoleRequest& request) {
+Result<void> promote_volume(VolumeRecord& volume, const SetMirrorRoleRequest& request,
+                            RetentionTime now) {
   if (volume.transfer ||
       volume.mirror.last_snapshot != find_referenced_uuid(request.last_snapshots, volume.id)) {
     return make_error(ErrorCode::conflict,
                       "a transfer to volume '{}' has started meanwhile; repeat the command",
                       volume.name);
   }
-  volume.mirror = {.target = request.target, .last_snapshot = volume.mirror.last_snapshot};
+  const Uuid last_snapshot = volume.mirror.last_snapshot;
+  volume.mirror = {.target = request.target, .last_snapshot = last_snapshot};
+  if (last_snapshot != Uuid()) supersede_later_snapshots(volume, last_snapshot);
+  postpone_expiry(volume, last_snapshot, now + kFailbackBaseRetention);
   // The time without snapshots was no failure of its policies.
   for (SnapshotPolicy& policy : volume.snapshots.policies) policy.start_time = get_wall_time();
   return {};
 }
 
 Result<void> change_role(VolumeRecord& volume, const SetMirrorRoleRequest& request,
-                         Revision revision) {
+                         const MapState& state) {
   if (volume.mirror.role != MirrorRole::primary && volume.mirror.target != request.target &&
       volume.mirror.target == volume.snapshots.group) {
     return make_error(ErrorCode::invalid_argument,
@@ -76,12 +96,42 @@ Result<void> change_role(VolumeRecord& volume, const SetMirrorRoleRequest& reque
       (request.role != MirrorRole::secondary || volume.mirror.source == request.source)) {
     return {};
   }
-  EVAC_TRY(request.role == MirrorRole::demoted     ? demote_volume(volume, request)
-           : request.role == MirrorRole::secondary ? make_secondary(volume, request)
-                                                   : promote_volume(volume, request));
+  EVAC_TRY(request.role == MirrorRole::demoted ? demote_volume(volume, request)
+           : request.role == MirrorRole::secondary
+               ? make_secondary(volume, request)
+               : promote_volume(volume, request, get_retention_time(state)));
   volume.mirror.role = request.role;
-  end_transfer_sessions(volume, revision);
+  end_transfer_sessions(volume, state.get_revision());
   return {};
+}
+
+/// Returns the changed volumes of the target. `growth` is their result of check_extent_growth.
+Result<std::vector<VolumeRecord>> change_roles(const MapState& state,
+                                               const SetMirrorRoleRequest& request,
+                                               const Result<void>& growth) {
+  const std::vector<VolumeRecord> targets = EVAC_TRY(find_target_volumes(state, request.target));
+  const bool is_promotion = request.role == MirrorRole::primary;
+  const bool may_omit = is_promotion && !std::ranges::all_of(targets, lacks_complete_pull);
+  std::vector<VolumeRecord> members;
+  std::vector<VolumeRecord> omitted;
+  for (const VolumeRecord& volume : targets) {
+    // Such a volume has joined the source's group after the snapshot of the others.
+    if (may_omit && volume.mirror.role == MirrorRole::demoted && lacks_complete_pull(volume)) {
+      leave_group(omitted.emplace_back(volume));
+    } else {
+      EVAC_TRY(change_role(members.emplace_back(volume), request, state));
+    }
+  }
+  const bool is_final = request.role == MirrorRole::demoted && needs_final_snapshot(members);
+  if (request.snapshot && (is_promotion || is_final)) {
+    const Result<bool> is_added = growth ? add_requested_creation(state, members, *request.snapshot)
+                                         : std::unexpected(growth.error());
+    if (is_final) EVAC_TRY(is_added);
+    if (is_added.value_or(false))
+      advance_snapshot_creation(members, state.get_revision(), get_retention_time(state));
+  }
+  std::ranges::move(omitted, std::back_inserter(members));
+  return members;
 }
 
 Result<void> check_secondary(const VolumeRecord& volume) {
@@ -91,18 +141,13 @@ Result<void> check_secondary(const VolumeRecord& volume) {
 
 Result<void> add_pulled_snapshot(VolumeRecord& volume, SnapshotRecord snapshot,
                                  const MapState& state) {
-  volume.mirror.last_snapshot = snapshot.uuid;
-  volume.mirror.progress.remaining_bytes = 0;
-  volume.mirror.progress.last_error.clear();
   if (find_snapshot(volume, snapshot.uuid) != nullptr) {
     EVAC_TRY(find_ready_snapshot(volume, snapshot.uuid));
     return {};
   }
-  if (!volume.is_settled()) {
-    return make_error(ErrorCode::retry, "the replicas have not decided all writes to volume '{}'",
-                      volume.name);
-  }
-  EVAC_TRY(check_snapshot_admission(volume, snapshot.name));
+  EVAC_TRY(check_idle(volume));
+  // The gateway applies the ordinary maximum, except to a final snapshot.
+  EVAC_TRY(check_snapshot_admission(volume, snapshot.name, true));
   if (snapshot.size_bytes > volume.size_bytes || !snapshot.holds.empty()) {
     return make_error(ErrorCode::invalid_argument, "invalid snapshot: size={} hold_count={}",
                       snapshot.size_bytes, snapshot.holds.size());
@@ -113,6 +158,21 @@ Result<void> add_pulled_snapshot(VolumeRecord& volume, SnapshotRecord snapshot,
     (*time)->cluster_time += get_retention_time(state).cluster_time;
   }
   add_idle_snapshot(volume, std::move(snapshot), state.get_revision());
+  return {};
+}
+
+Result<void> record_pull(VolumeRecord& volume, const SnapshotRecord& snapshot,
+                         const MapState& state) {
+  EVAC_TRY(add_pulled_snapshot(volume, snapshot, state));
+  volume.mirror.progress.remaining_bytes = 0;
+  volume.mirror.progress.last_error.clear();
+  if (snapshot.is_superseded) {
+    await_pull(volume);
+    return {};
+  }
+  volume.mirror.last_snapshot = snapshot.uuid;
+  volume.mirror.source_limit = snapshot.limit;
+  supersede_later_snapshots(volume, snapshot.uuid);
   return {};
 }
 
@@ -133,14 +193,16 @@ Task<Result<EmptyResponse>> MirrorService::set_role(const SetMirrorRoleRequest& 
     co_return make_error(ErrorCode::invalid_argument, "invalid mirror: role={} source_length={}",
                          std::to_underlying(request.role), request.source.size());
   }
-  co_return co_await commit_settings(
-      controller_, peer,
-      [&](const MapState& state, Transaction&) -> Result<std::vector<VolumeRecord>> {
-        std::vector<VolumeRecord> volumes = EVAC_TRY(find_target_volumes(state, request.target));
-        for (VolumeRecord& volume : volumes)
-          EVAC_TRY(change_role(volume, request, state.get_revision()));
-        return volumes;
-      });
+  Result<void> growth;
+  if (request.snapshot) {
+    EVAC_CO_TRY(validate_snapshot_options(request.snapshot->options));
+    // The transaction reports an unknown target, which this map can be too old to know.
+    if (const auto known = find_target_volumes(controller_.get_map(), request.target))
+      growth = co_await check_extent_growth(controller_, *known, true);
+  }
+  co_return co_await commit_settings(controller_, peer, [&](const MapState& state, Transaction&) {
+    return change_roles(state, request, growth);
+  });
 }
 
 Task<Result<VolumeRecord>> MirrorService::begin_pull(const BeginPullRequest& request,
@@ -173,7 +235,7 @@ Task<Result<EmptyResponse>> MirrorService::finish_pull(const FinishPullRequest& 
               volumes.emplace_back(EVAC_TRY(find_ready_volume(state, transfer.volume)));
           EVAC_TRY(check_secondary(volume));
           if (EVAC_TRY(end_transfer(volume, transfer.token))) {
-            EVAC_TRY(add_pulled_snapshot(volume, snapshot, state));
+            EVAC_TRY(record_pull(volume, snapshot, state));
           }
         }
         return volumes;

@@ -66,6 +66,27 @@ Result<void> apply_policy(VolumeRecord& volume, const SetSnapshotPolicyRequest& 
   return {};
 }
 
+/// Returns the volumes in the trash that return to `group` when they are restored.
+std::vector<VolumeRecord> list_trashed_members(const MapState& state, const std::string& group) {
+  std::vector<VolumeRecord> volumes;
+  for (const auto& [id, volume] : state.get_volumes()) {
+    if (volume.state == VolumeState::trashed && volume.snapshots.group == group)
+      volumes.push_back(volume);
+  }
+  return volumes;
+}
+
+/// A policy of `volume` with the same name stays.
+void copy_group_policies(const VolumeRecord& member, VolumeRecord& volume) {
+  std::vector<SnapshotPolicy>& policies = volume.snapshots.policies;
+  for (const SnapshotPolicy& policy : member.snapshots.policies) {
+    if (policy.is_for_group && policies.size() < kMaximumPolicyCount &&
+        std::ranges::count(policies, policy.name, &SnapshotPolicy::name) == 0) {
+      policies.push_back(policy);
+    }
+  }
+}
+
 Result<std::vector<VolumeRecord>> join_group(const MapState& state,
                                              const SetGroupRequest& request) {
   if (request.volumes.size() > kMaximumGroupVolumeCount) {
@@ -91,9 +112,21 @@ Result<std::vector<VolumeRecord>> join_group(const MapState& state,
     if (ids.insert(volume->id).second) volumes.emplace_back(*volume).snapshots.group = request.name;
   }
   const std::vector<VolumeId> members = state.list_group_members(request.name);
-  if (members.empty() || std::ranges::equal(members, ids)) return volumes;
-  return make_error(ErrorCode::already_exists, "group '{}' already exists with other volumes",
-                    request.name);
+  if (std::ranges::equal(members, ids)) return volumes;
+  // `evac mirror start` gives a demoted group the members of its source.
+  for (const VolumeId id : members) {
+    const VolumeRecord& member = *state.find_volume(id);
+    if (member.mirror.role != MirrorRole::demoted) {
+      return make_error(ErrorCode::already_exists, "group '{}' already exists with other volumes",
+                        request.name);
+    }
+    for (VolumeRecord& volume : std::span(volumes).first(ids.size()))
+      copy_group_policies(member, volume);
+    if (!ids.contains(id)) leave_group(volumes.emplace_back(member));
+  }
+  for (const VolumeRecord& volume : list_trashed_members(state, request.name))
+    leave_group(volumes.emplace_back(volume));
+  return volumes;
 }
 
 }  // namespace
@@ -111,6 +144,9 @@ Task<Result<EmptyResponse>> PolicyService::set_policy(const SetSnapshotPolicyReq
       controller_, peer,
       [&](const MapState& state, Transaction&) -> Result<std::vector<VolumeRecord>> {
         std::vector<VolumeRecord> volumes = EVAC_TRY(find_target_volumes(state, request.target));
+        if (volumes.front().name != request.target)
+          std::ranges::move(list_trashed_members(state, request.target),
+                            std::back_inserter(volumes));
         for (VolumeRecord& volume : volumes) EVAC_TRY(apply_policy(volume, request));
         return volumes;
       });
@@ -124,7 +160,8 @@ Task<Result<EmptyResponse>> PolicyService::set_group(const SetGroupRequest& requ
       [&](const MapState& state, Transaction& transaction) -> Result<std::vector<VolumeRecord>> {
         const std::vector<VolumeId> members = state.list_group_members(request.name);
         if (request.volumes.empty()) {
-          std::vector<VolumeRecord> volumes;
+          std::vector<VolumeRecord> volumes = list_trashed_members(state, request.name);
+          std::ranges::for_each(volumes, leave_group);
           for (const VolumeId id : members) {
             EVAC_TRY(check_not_secondary(*state.find_volume(id)));
             leave_group(volumes.emplace_back(*state.find_volume(id)));

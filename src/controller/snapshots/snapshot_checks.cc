@@ -21,9 +21,10 @@ bool is_policy_overdue(const SnapshotPolicy& policy, WallTime now) {
 bool is_mirror_lagging(const VolumeRecord& volume, WallTime now) {
   const MirrorProgress& progress = volume.mirror.progress;
   const SnapshotRecord* last = find_snapshot(volume, volume.mirror.last_snapshot);
-  return !progress.last_error.empty() ||
-         (progress.source_period > 0s && last != nullptr &&
-          now - last->creation_time > 2 * progress.source_period + kCreationAllowance);
+  if (!progress.last_error.empty()) return true;
+  const Duration maximum_lag = 2 * progress.source_period + kCreationAllowance;
+  if (last == nullptr) return now - volume.mirror.start_time > maximum_lag;
+  return progress.source_period > 0s && now - last->creation_time > maximum_lag;
 }
 
 }  // namespace

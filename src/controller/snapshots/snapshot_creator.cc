@@ -27,15 +27,30 @@ bool has_requested_snapshot(const VolumeRecord& volume, size_t member_index, Uui
          std::ranges::count(volume.snapshots.deleted_uuids, uuid) > 0;
 }
 
-Task<Result<void>> check_extent_growth(ControllerState& controller, const VolumeRecord& volume) {
+/// Fails if `volume` can have had and forgotten the snapshot of `request`.
+Result<void> check_observation(const VolumeRecord& volume, const CreateSnapshotRequest& request) {
+  const auto& observation = request.observation;
+  if (!observation ||
+      (observation->volume == volume.id &&
+       volume.snapshots.deletion_count <= observation->deletion_count + kMaximumDeletedUuidCount)) {
+    return {};
+  }
+  return make_error(ErrorCode::conflict,
+                    "'{}' has other volumes, or has had over {} snapshots deleted, since the "
+                    "command began; repeat it",
+                    request.target, kMaximumDeletedUuidCount);
+}
+
+Task<Result<void>> check_volume_growth(ControllerState& controller, const VolumeRecord& volume,
+                                       bool is_reserved) {
   const uint64_t extent_blocks = controller.get_map().get_cluster()->get_extent_blocks(volume);
   // Each snapshot retains at most one version of a block.
   const uint64_t retained_count = volume.snapshots.records.size() * extent_blocks;
   const VolumeTally worst_case{.largest_extent_block_count = extent_blocks + retained_count,
                                .largest_retained_record_count = retained_count};
-  if (check_extent_history(volume.name, extent_blocks, worst_case)) co_return {};
+  if (check_extent_history(volume.name, extent_blocks, worst_case, is_reserved)) co_return {};
   const VolumeTally tally = co_await measure_volume(controller, volume.id);
-  co_return check_extent_history(volume.name, extent_blocks, tally);
+  co_return check_extent_history(volume.name, extent_blocks, tally, is_reserved);
 }
 
 /// Returns the members of the creation.
@@ -47,38 +62,60 @@ Task<Result<std::vector<VolumeId>>> record_creation(ControllerState& controller,
   // The transaction reports an unknown target, which this map can be too old to know.
   const auto known = find_target_volumes(controller.get_map(), request.target);
   if (known && !has_requested_snapshot(known->front(), 0, request.id)) {
-    EVAC_CO_TRY(co_await run_concurrently(known->size(), known->size(), [&](size_t index) {
-      return check_extent_growth(controller, (*known)[index]);
-    }));
+    EVAC_CO_TRY(co_await check_extent_growth(controller, *known, request.is_reserved));
   }
-  SnapshotCreation creation{.id = request.id, .name = request.name, .options = request.options};
-  creation.policy = policy;
+  std::vector<VolumeId> ids;
   const MapCache::Builder builder = [&](const MapState& state,
                                         Transaction& transaction) -> Result<void> {
     EVAC_TRY(controller.check_reconciled());
     std::vector<VolumeRecord> members = EVAC_TRY(find_target_volumes(state, request.target));
-    creation.members.clear();
+    ids.clear();
     for (const VolumeRecord& volume : members) {
       if (peer) EVAC_TRY(check_volume_access(peer->identity, volume.name));
-      creation.members.push_back(volume.id);
+      ids.push_back(volume.id);
     }
-    if (has_requested_snapshot(members.front(), 0, request.id)) return {};
-    for (const VolumeRecord& volume : members) EVAC_TRY(check_no_missed_writes(state, volume));
-    creation.group = members.front().name != request.target ? request.target : "";
-    EVAC_TRY(request_snapshot(members, creation));
-    add_creation_step(transaction, state, members);
+    if (EVAC_TRY(add_requested_creation(state, members, request, policy)))
+      add_creation_step(transaction, state, members);
     return {};
   };
   EVAC_CO_TRY(
       co_await controller.volume_committer.update(peer ? bind_to_peer(peer, builder) : builder));
-  co_return creation.members;
+  co_return ids;
 }
 
 }  // namespace
 
+Task<Result<void>> check_extent_growth(ControllerState& controller,
+                                       std::vector<VolumeRecord> volumes, bool is_reserved) {
+  co_return co_await run_concurrently(volumes.size(), volumes.size(), [&](size_t index) {
+    return check_volume_growth(controller, volumes[index], is_reserved);
+  });
+}
+
+Result<bool> add_requested_creation(const MapState& state, std::span<VolumeRecord> members,
+                                    const CreateSnapshotRequest& request,
+                                    const std::string& policy) {
+  if (has_requested_snapshot(members.front(), 0, request.id)) return false;
+  EVAC_TRY(check_observation(members.front(), request));
+  SnapshotCreation creation{.id = request.id,
+                            .name = request.name,
+                            .options = request.options,
+                            .group = members.front().name != request.target ? request.target : "",
+                            .policy = policy,
+                            .is_superseded = request.is_superseded,
+                            .is_reserved = request.is_reserved};
+  for (const VolumeRecord& volume : members) {
+    EVAC_TRY(check_no_missed_writes(state, volume));
+    creation.members.push_back(volume.id);
+  }
+  EVAC_TRY(request_snapshot(members, creation));
+  return true;
+}
+
 Result<void> check_extent_history(std::string_view volume_name, uint64_t extent_blocks,
-                                  const VolumeTally& tally) {
-  if (tally.largest_extent_block_count > kMaximumExtentGrowthFactor * extent_blocks) {
+                                  const VolumeTally& tally, bool is_reserved) {
+  if (!is_reserved &&
+      tally.largest_extent_block_count > kMaximumExtentGrowthFactor * extent_blocks) {
     return make_error(ErrorCode::no_space,
                       "with its snapshots, an extent of volume '{}' holds {}, which is over {} "
                       "times its size; delete older snapshots first",
@@ -119,6 +156,7 @@ Task<Result<CreateSnapshotRequest::Response>> create_snapshot(ControllerState& c
     co_return make_error(ErrorCode::permission_denied,
                          "permission denied: --lock needs role=operator");
   }
+  if (peer && is_restricted(peer->identity)) request.is_reserved = false;
   EVAC_CO_TRY(validate_snapshot_options(request.options));
   const std::vector<VolumeId> members =
       EVAC_CO_TRY(co_await record_creation(controller, request, policy, peer));

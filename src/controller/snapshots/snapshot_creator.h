@@ -10,9 +10,19 @@ namespace evac {
 /// rest of kMaximumBodySize covers the writes during a creation.
 inline constexpr uint64_t kMaximumTableRecords = uint64_t{1} << 21U;
 
-/// Fails with ErrorCode::no_space if the extents of `tally` allow no further snapshot.
+/// Fails with ErrorCode::no_space if the extents of `tally` allow no further snapshot. With
+/// `is_reserved`, only the size of the version table limits them.
 Result<void> check_extent_history(std::string_view volume_name, uint64_t extent_blocks,
-                                  const VolumeTally& tally);
+                                  const VolumeTally& tally, bool is_reserved = false);
+/// Applies check_extent_history to each of `volumes`.
+Task<Result<void>> check_extent_growth(ControllerState& controller,
+                                       std::vector<VolumeRecord> volumes, bool is_reserved);
+
+/// Adds the creation that `request` describes to `members`, which are those of its target. Returns
+/// false if an earlier attempt has done so. A failure leaves them unchanged.
+Result<bool> add_requested_creation(const MapState& state, std::span<VolumeRecord> members,
+                                    const CreateSnapshotRequest& request,
+                                    const std::string& policy = "");
 
 Result<void> validate_snapshot_options(const SnapshotOptions& options);
 

@@ -1,8 +1,13 @@
 #include "controller/snapshots/transfer_service.h"
 
 #include "controller/map/volume_update.h"
+#include "controller/recovery/recovery_checks.h"
+#include "controller/snapshots/snapshot_creator.h"
 #include "controller/snapshots/snapshot_update.h"
+#include "map/cluster_time.h"
+#include "map/names.h"
 #include "map/ownership.h"
+#include "map/snapshot_creation.h"
 #include "map/snapshots.h"
 
 namespace evac {
@@ -25,6 +30,48 @@ Result<void> check_transfer_target(const VolumeRecord& volume,
                     volume.name);
 }
 
+/// Mirrors and backups follow the newest snapshot, so that one must have the reverted contents.
+Result<void> add_reverted_snapshot(VolumeRecord& volume, const SnapshotRecord& requested,
+                                   const MapState& state) {
+  if (!check_snapshot_admission(volume, requested.name, true) ||
+      !check_no_missed_writes(state, volume)) {
+    return {};
+  }
+  EVAC_TRY(check_idle(volume));
+  const RetentionTime now = get_retention_time(state);
+  add_idle_snapshot(volume,
+                    {.uuid = requested.uuid,
+                     .name = requested.name,
+                     .size_bytes = volume.size_bytes,
+                     .creation_time = now.wall_time,
+                     .group = requested.group.substr(0, kMaximumVolumeNameLength),
+                     .expiry_time = now + kRepeatedContentsRetention},
+                    state.get_revision());
+  return {};
+}
+
+Task<Result<EmptyResponse>> commit_transfer_end(ControllerState& controller,
+                                                FinishTransferRequest request,
+                                                RpcServer::Peer peer) {
+  if (const VolumeRecord* known = controller.get_map().find_volume(request.volume);
+      request.snapshot && known != nullptr) {
+    const std::vector volumes{*known};
+    if (!co_await check_extent_growth(controller, volumes, true)) request.snapshot.reset();
+  }
+  co_return co_await commit_settings(
+      controller, peer,
+      [&](const MapState& state, Transaction&) -> Result<std::vector<VolumeRecord>> {
+        VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
+        const Uuid source = volume.transfer ? volume.transfer->source : Uuid();
+        if (EVAC_TRY(end_transfer(volume, request.token)) &&
+            volume.mirror.role == MirrorRole::primary && find_snapshot(volume, source) != nullptr) {
+          supersede_later_snapshots(volume, source);
+          if (request.snapshot) EVAC_TRY(add_reverted_snapshot(volume, *request.snapshot, state));
+        }
+        return std::vector{std::move(volume)};
+      });
+}
+
 }  // namespace
 
 void add_transfer_methods(ControllerState& controller, RpcServer& server) {
@@ -34,13 +81,7 @@ void add_transfer_methods(ControllerState& controller, RpcServer& server) {
       });
   server.add_handler<FinishTransferRequest>(
       [&controller](const FinishTransferRequest& request, const RpcServer::Peer& peer) {
-        return commit_settings(
-            controller, peer,
-            [&request](const MapState& state, Transaction&) -> Result<std::vector<VolumeRecord>> {
-              VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
-              EVAC_TRY(end_transfer(volume, request.token));
-              return std::vector{std::move(volume)};
-            });
+        return commit_transfer_end(controller, request, peer);
       });
 }
 

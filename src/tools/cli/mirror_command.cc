@@ -3,6 +3,7 @@
 #include "client/snapshot_holder.h"
 #include "map/snapshot_creation.h"
 #include "mirror/mirror_source.h"
+#include "mirror/pull_plan.h"
 #include "protocol/mirror_messages.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/shell_quoting.h"
@@ -36,13 +37,14 @@ Result<SnapshotListing> fetch_source_volumes(ClusterSession& session, const std:
   return session.get_loop().run(fetch_volumes());
 }
 
-Result<std::string> take_named_snapshot(ClusterSession& session, const std::string& target,
-                                        std::string_view prefix,
-                                        std::span<const VolumeRecord> volumes) {
-  std::string name = make_unused_name(make_timed_name(prefix, get_wall_time()), volumes);
-  EVAC_TRY(
-      request_creation(session, {target, name, get_random().draw_uuid(), {.allows_thin = true}}));
-  return name;
+/// Returns the request for the snapshot `PREFIX-TIME` that a role change of `target` takes.
+CreateSnapshotRequest make_role_snapshot(const std::string& target, std::string_view prefix,
+                                         std::span<const VolumeRecord> volumes,
+                                         Duration keep_duration) {
+  CreateSnapshotRequest request = make_timed_request(target, prefix, volumes);
+  request.options.keep_duration = keep_duration;
+  request.is_reserved = true;
+  return request;
 }
 
 /// Creates the volumes of `remote` that the cluster lacks, and their group.
@@ -75,6 +77,12 @@ Result<void> create_missing_volumes(ClusterSession& session, const MirrorOptions
       return make_error(ErrorCode::conflict,
                         "volume '{}' exists and is not demoted; see `evac mirror demote`",
                         source.name);
+    } else if (source.mirror.role == MirrorRole::secondary &&
+               source.mirror.source_uuid == compute_volume_uuid(local.cluster.id, *existing)) {
+      return make_error(ErrorCode::conflict,
+                        "volume '{}' in {} is still a secondary of this one; run `evac mirror "
+                        "promote {}` there first",
+                        source.name, options.source, source.mirror.target);
     }
   }
   for (const CreateVolumeRequest& creation : creations) {
@@ -84,9 +92,8 @@ Result<void> create_missing_volumes(ClusterSession& session, const MirrorOptions
   return {};
 }
 
-/// Returns the targets whose snapshots keep what `volumes` have written since `common`.
-Result<std::vector<std::string>> list_diverged_targets(ClusterSession& session,
-                                                       const std::string& target,
+/// Returns the names of those `volumes` whose snapshots keep what they have written since `common`.
+Result<std::vector<std::string>> list_diverged_volumes(ClusterSession& session,
                                                        const std::vector<VolumeRecord>& volumes,
                                                        const std::optional<SnapshotSet>& common) {
   std::vector<std::string> names;
@@ -103,7 +110,10 @@ Result<std::vector<std::string>> list_diverged_targets(ClusterSession& session,
   }));
   const bool are_all_complete = std::ranges::none_of(
       volumes, [](const VolumeRecord& volume) { return volume.transfer.has_value(); });
-  if (!names.empty() && are_all_complete) names = {target};
+  if (!names.empty() && are_all_complete) {
+    names.resize(volumes.size());
+    std::ranges::transform(volumes, names.begin(), &VolumeRecord::name);
+  }
   return names;
 }
 
@@ -122,10 +132,10 @@ Result<void> start_mirror(Invocation& invocation, ClusterSession& session, Mirro
   const std::optional<SnapshotSet> common = find_common_set(remote.volumes, volumes);
   std::string diverged_name;
   if (!options.discards_changes) {
-    for (const std::string& target :
-         EVAC_TRY(list_diverged_targets(session, options.name, volumes, common))) {
-      diverged_name = EVAC_TRY(take_named_snapshot(session, target, "diverged", volumes));
-    }
+    const std::vector<std::string> names =
+        EVAC_TRY(list_diverged_volumes(session, volumes, common));
+    diverged_name =
+        EVAC_TRY(keep_replaced_contents(session, options.name, volumes, names, "diverged"));
   }
   SetMirrorRoleRequest request{options.name, MirrorRole::secondary, options.source};
   for (size_t index = 0; index < volumes.size(); ++index) {
@@ -164,9 +174,8 @@ Result<void> print_mirror_status(Invocation& invocation, ClusterSession& session
     if (options.name.empty() && mirror.target.empty()) continue;
     const bool is_secondary = mirror.role == MirrorRole::secondary;
     const SnapshotRecord* last = find_snapshot(volume, mirror.last_snapshot);
-    const SnapshotSet own_snapshots = list_ready_snapshots(volume);
-    if (mirror.role == MirrorRole::primary)
-      last = own_snapshots.empty() ? nullptr : &own_snapshots.back();
+    const std::optional<SnapshotSet> current = find_current_set({&volume, 1});
+    if (mirror.role == MirrorRole::primary) last = current ? &current->front() : nullptr;
     const Duration lag =
         last != nullptr ? std::max<Duration>(listing.now.wall_time - last->creation_time, 0s) : 0s;
     const char* state = !mirror.progress.last_error.empty()  ? "failing"
@@ -190,18 +199,29 @@ Result<void> print_mirror_status(Invocation& invocation, ClusterSession& session
   return {};
 }
 
-bool has_final_snapshot(const VolumeRecord& volume) {
-  return volume.mirror.role == MirrorRole::demoted && volume.mirror.last_snapshot != Uuid();
-}
-
 Result<void> demote_mirror(Invocation& invocation, ClusterSession& session,
                            const MirrorOptions& options) {
-  EVAC_TRY(session.call_controller(SetMirrorRoleRequest{options.name, MirrorRole::demoted}));
+  const ListSnapshotsRequest listing_request{options.name};
+  const CreateSnapshotRequest final_snapshot = make_role_snapshot(
+      options.name, "demoted", EVAC_TRY(session.call_controller(listing_request)).volumes,
+      kFailbackBaseRetention);
+  // It waits for the end of another creation.
+  EVAC_TRY(session.call_controller(
+      SetMirrorRoleRequest{
+          .target = options.name, .role = MirrorRole::demoted, .snapshot = final_snapshot},
+      get_creation_timeout(final_snapshot.options)));
   const std::vector<VolumeRecord> volumes =
-      EVAC_TRY(session.call_controller(ListSnapshotsRequest{options.name})).volumes;
+      EVAC_TRY(session.call_controller(listing_request)).volumes;
   std::string name;
-  if (!std::ranges::all_of(volumes, has_final_snapshot) && !volumes.front().transfer) {
-    name = EVAC_TRY(take_named_snapshot(session, options.name, "demoted", volumes));
+  if (needs_final_snapshot(volumes) || find_ready_snapshot(volumes.front(), final_snapshot.name)) {
+    if (const auto result = request_creation(session, final_snapshot); !result) {
+      return make_error(
+          result.error().code,
+          "'{0}' is demoted and refuses writes, but has no final snapshot; repeat the "
+          "command, or undo it with `evac mirror promote {0} --force`: {1}",
+          options.name, result.error().message);
+    }
+    name = final_snapshot.name;
   }
   print_result(invocation, {{"name", options.name}, {"snapshot", convert_text_to_json(name)}},
                fmt::format("{} is demoted, and refuses writes{}", options.name,
@@ -209,16 +229,34 @@ Result<void> demote_mirror(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
+/// Returns the snapshots with which the demotion of `sources` has ended their writes.
+Result<SnapshotSet> find_final_set(const std::string& target,
+                                   std::span<const VolumeRecord> sources) {
+  const std::optional<SnapshotSet> final_set = find_current_set(sources);
+  if (final_set && std::ranges::all_of(sources, has_final_snapshot)) return *final_set;
+  const auto has_role = [&](MirrorRole role) {
+    return std::ranges::any_of(
+        sources, [&](const VolumeRecord& volume) { return volume.mirror.role == role; });
+  };
+  if (has_role(MirrorRole::secondary)) {
+    return make_error(ErrorCode::conflict,
+                      "the source of '{}' is a secondary itself, and can lack the last writes; "
+                      "promote that one, or add --force",
+                      target);
+  }
+  return make_error(
+      ErrorCode::conflict,
+      "the source of '{0}' {1}; run `evac mirror demote {0}` on it, or add --force if "
+      "it is lost",
+      target,
+      has_role(MirrorRole::primary) ? "can still be written"
+                                    : "is demoted, but has no final snapshot");
+}
+
 /// Waits until the gateways have pulled the final snapshots of `remote`, and returns the volumes.
 Result<SnapshotListing> wait_for_final_pull(ClusterSession& session, const std::string& target,
                                             const SnapshotListing& remote) {
-  const std::optional<SnapshotSet> final_set = find_current_set(remote.volumes);
-  if (!final_set || !std::ranges::all_of(remote.volumes, has_final_snapshot)) {
-    return make_error(ErrorCode::conflict,
-                      "the source of '{0}' can still be written; run `evac mirror demote {0}` on "
-                      "it, or add --force if it is lost",
-                      target);
-  }
+  const SnapshotSet final_set = EVAC_TRY(find_final_set(target, remote.volumes));
   const auto is_pulled = [](const VolumeRecord& volume, const SnapshotRecord& snapshot) {
     return !volume.transfer && volume.mirror.last_snapshot == snapshot.uuid;
   };
@@ -232,7 +270,7 @@ Result<SnapshotListing> wait_for_final_pull(ClusterSession& session, const std::
       remaining_bytes += volume.mirror.progress.remaining_bytes;
     total_bytes = std::max(total_bytes, remaining_bytes);
     progress(total_bytes - remaining_bytes, total_bytes);
-    if (std::ranges::equal(local.volumes, *final_set, is_pulled)) {
+    if (std::ranges::equal(local.volumes, final_set, is_pulled)) {
       for (const VolumeRecord& volume : local.volumes) {
         const SnapshotRecord* last = find_snapshot(volume, volume.mirror.last_snapshot);
         if (last == nullptr || !volume.layers.has_loss(last->limit)) continue;
@@ -245,7 +283,8 @@ Result<SnapshotListing> wait_for_final_pull(ClusterSession& session, const std::
     }
     const VolumeRecord& first = local.volumes.front();
     const std::string& error = first.mirror.progress.last_error;
-    if (first.has_owner() && error.empty()) deadline = get_now() + kPullStartTimeout;
+    if (std::ranges::any_of(local.volumes, &VolumeRecord::has_owner) && error.empty())
+      deadline = get_now() + kPullStartTimeout;
     if (get_now() > deadline) {
       return make_error(
           ErrorCode::timeout,
@@ -258,23 +297,22 @@ Result<SnapshotListing> wait_for_final_pull(ClusterSession& session, const std::
 /// Stops the pulls, and undoes an incomplete one.
 Result<void> revert_to_last_snapshot(ClusterSession& session, const std::string& target,
                                      const std::vector<VolumeRecord>& observed) {
-  for (const VolumeRecord& volume : observed) {
-    if (volume.transfer && volume.mirror.last_snapshot == Uuid()) {
-      return make_error(ErrorCode::not_found, "volume '{}' has received no complete snapshot",
-                        volume.name);
-    }
+  if (std::ranges::all_of(observed, lacks_complete_pull)) {
+    return make_error(ErrorCode::not_found, "'{}' has received no complete snapshot", target);
   }
   EVAC_TRY(session.call_controller(SetMirrorRoleRequest{target, MirrorRole::demoted}));
-  std::vector<VolumeRecord> volumes =
-      EVAC_TRY(session.call_controller(ListSnapshotsRequest{target})).volumes;
-  std::erase_if(volumes, [](const VolumeRecord& volume) { return !volume.transfer; });
-  if (volumes.empty()) return {};
-  const SnapshotRecord last =
-      EVAC_TRY(find_ready_snapshot(volumes.front(), volumes.front().mirror.last_snapshot));
+  RevertPlan plan{.command = fmt::format("evac mirror promote {} --force", target)};
+  for (const VolumeRecord& volume :
+       EVAC_TRY(session.call_controller(ListSnapshotsRequest{target})).volumes) {
+    if (!volume.transfer || lacks_complete_pull(volume)) continue;
+    plan.volumes.push_back(volume);
+    plan.snapshots.push_back(EVAC_TRY(find_ready_snapshot(volume, volume.mirror.last_snapshot)));
+  }
+  if (plan.volumes.empty()) return {};
   return session.run_client([&](VolumeClient& client) {
-    return revert_to_snapshot(
-        client, volumes, last.name, fmt::format("evac mirror promote {} --force", target),
-        [](const std::string& name) { return make_progress_printer("Reverting " + name); });
+    return revert_to_snapshot(client, plan, [](const std::string& name) {
+      return make_progress_printer("Reverting " + name);
+    });
   });
 }
 
@@ -296,10 +334,33 @@ bool has_superseded_snapshot(const VolumeRecord& volume) {
   return !snapshots.empty() && snapshots.back().uuid != volume.mirror.last_snapshot;
 }
 
+/// Makes `volumes` primaries, with their last snapshot or an equal one as their newest.
+Result<void> commit_promotion(ClusterSession& session, const std::string& target,
+                              const std::vector<VolumeRecord>& volumes) {
+  SetMirrorRoleRequest request{target, MirrorRole::primary};
+  for (const VolumeRecord& volume : volumes) {
+    request.last_snapshots.push_back({volume.id, volume.mirror.last_snapshot});
+  }
+  if (std::ranges::any_of(volumes, has_superseded_snapshot))
+    request.snapshot = make_role_snapshot(target, "promoted", volumes, kRepeatedContentsRetention);
+  EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
+  if (!request.snapshot) return {};
+  if (const auto result = request_creation(session, *request.snapshot); !result) {
+    print_diagnostic(
+        "evac: warning: take a snapshot, so that mirrors and backups follow '{}': {}\n", target,
+        result.error().message);
+  }
+  return {};
+}
+
 Result<void> promote_mirror(Invocation& invocation, ClusterSession& session,
                             const MirrorOptions& options) {
   SnapshotListing local = EVAC_TRY(session.call_controller(ListSnapshotsRequest{options.name}));
-  const MirrorState mirror = local.volumes.front().mirror;
+  // A restored volume can have another role than the rest of its group.
+  const MirrorState mirror =
+      std::ranges::max_element(local.volumes, {}, [](const VolumeRecord& volume) {
+        return volume.mirror.role;
+      })->mirror;
   if (mirror.role == MirrorRole::primary) {
     return make_error(ErrorCode::conflict, "'{}' is already a primary", options.name);
   }
@@ -317,18 +378,25 @@ Result<void> promote_mirror(Invocation& invocation, ClusterSession& session,
     if (!remote) remote.error().message += "; add --force if the source is lost";
     local = EVAC_TRY(wait_for_final_pull(session, options.name, EVAC_TRY(std::move(remote))));
   }
-  SetMirrorRoleRequest request{options.name, MirrorRole::primary};
+  std::vector<VolumeRecord> promoted;
+  std::vector<std::string> omitted_names;
   for (const VolumeRecord& volume : local.volumes) {
-    request.last_snapshots.push_back({volume.id, volume.mirror.last_snapshot});
-  }
-  EVAC_TRY(session.call_controller(request));
-  // A secondary pulls the newest snapshot of a primary.
-  if (std::ranges::any_of(local.volumes, has_superseded_snapshot)) {
-    const auto name = take_named_snapshot(session, options.name, "promoted", local.volumes);
-    if (!name) {
-      print_diagnostic("evac: warning: take a snapshot before a secondary follows '{}': {}\n",
-                       options.name, name.error().message);
+    if (lacks_complete_pull(volume)) {
+      omitted_names.push_back(volume.name);
+    } else {
+      promoted.push_back(volume);
     }
+  }
+  if (promoted.empty()) {
+    return make_error(ErrorCode::conflict, "another command has changed '{}'; repeat this one",
+                      options.name);
+  }
+  EVAC_TRY(commit_promotion(session, options.name, promoted));
+  for (const std::string& name : omitted_names) {
+    print_diagnostic(
+        "evac: warning: volume '{}' has received no complete snapshot, so it has left group '{}', "
+        "and stays partial\n",
+        name, options.name);
   }
   if (!options.is_forced) {
     const Result<void> release =
@@ -336,16 +404,18 @@ Result<void> promote_mirror(Invocation& invocation, ClusterSession& session,
     if (!release)
       print_diagnostic("evac: warning: the source keeps a hold: {}\n", release.error().message);
   }
-  const VolumeRecord& first = local.volumes.front();
+  const VolumeRecord& first = promoted.front();
   const SnapshotRecord* last = find_snapshot(first, first.mirror.last_snapshot);
   print_result(
       invocation,
       {{"snapshot", last != nullptr ? Json(last->name) : Json()},
+       {"omitted_volumes", omitted_names},
        {"creation_time", last != nullptr ? Json(format_utc_time(last->creation_time)) : Json()}},
-      fmt::format("{} is now a primary{}", options.name,
+      fmt::format("{} is now a primary{}{}", options.name,
                   last == nullptr ? ""
                                   : fmt::format(", with the contents of {} from {}", last->name,
-                                                format_utc_time(last->creation_time))));
+                                                format_utc_time(last->creation_time)),
+                  describe_fenced_owners(promoted)));
   return {};
 }
 

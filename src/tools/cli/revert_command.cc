@@ -17,61 +17,111 @@ struct RevertOptions {
   bool discards_changes = false;
 };
 
-/// Keeps the present contents of the `volumes` of `target`, and returns the snapshot's name. A
-/// partial volume has none: the interrupted command has kept them.
-Result<std::string> keep_present_contents(ClusterSession& session, const std::string& target,
-                                          const std::vector<VolumeRecord>& volumes) {
-  std::vector<std::string> targets;
-  for (const VolumeRecord& volume : volumes) {
-    if (!volume.transfer) targets.push_back(volume.name);
+/// Returns a name for a command's hold on snapshots of `volume` that no user would choose.
+std::string make_command_hold(std::string_view prefix, const VolumeRecord& volume) {
+  constexpr size_t kSuffixLength = 9;
+  return fmt::format("{}-{:08x}", prefix.substr(0, kMaximumSnapshotNameLength - kSuffixLength),
+                     volume.creation_id.low & UINT32_MAX);
+}
+
+/// Returns the snapshots that one creation has taken of all `volumes`. Their names can differ.
+Result<SnapshotSet> find_named_set(std::span<const VolumeRecord> volumes,
+                                   const RevertOptions& options) {
+  std::vector<SnapshotSet> sets = list_snapshot_sets(volumes);
+  std::erase_if(sets, [&](const SnapshotSet& set) {
+    return std::ranges::count(set, options.snapshot_name, &SnapshotRecord::name) == 0;
+  });
+  if (sets.size() == 1) return sets.front();
+  for (const VolumeRecord& volume : volumes)
+    EVAC_TRY(find_ready_snapshot(volume, options.snapshot_name));
+  return make_error(
+      ErrorCode::invalid_argument,
+      "the snapshots '{}' of the volumes of '{}' were not taken together; revert each "
+      "volume by its own name",
+      options.snapshot_name, options.name);
+}
+
+/// Fails if a volume that has left the group has a part of its `snapshot`.
+Result<void> check_whole_group(ClusterSession& session, const std::string& group,
+                               const SnapshotRecord& snapshot) {
+  for (const VolumeRecord& volume :
+       EVAC_TRY(session.call_controller(ListSnapshotsRequest{})).volumes) {
+    for (const SnapshotRecord& other : list_ready_snapshots(volume)) {
+      if (volume.snapshots.group == group || !has_same_creation(other, snapshot)) continue;
+      return make_error(ErrorCode::conflict,
+                        "snapshot '{}/{}' includes volume '{}', which is no longer in that group; "
+                        "revert each volume by its own name",
+                        group, snapshot.name, volume.name);
+    }
   }
-  if (targets.empty()) return "";
-  if (targets.size() == volumes.size()) targets = {target};
-  std::string name = make_unused_name(make_timed_name("before-revert", get_wall_time()), volumes);
-  for (const std::string& complete_target : targets) {
-    // The snapshot to which the volume returns has made it thin already.
-    EVAC_TRY(request_creation(
-        session, {complete_target, name, get_random().draw_uuid(), {.allows_thin = true}}));
+  return {};
+}
+
+/// Returns the name of the snapshot of the result, or an empty one. Warns if `plan` has left the
+/// newest snapshot with other contents.
+Result<std::string> fetch_result_name(ClusterSession& session, const std::string& target,
+                                      const RevertPlan& plan) {
+  const VolumeRecord volume =
+      EVAC_TRY(session.call_controller(ListSnapshotsRequest{target})).volumes.front();
+  if (find_ready_snapshot(volume, plan.result_name)) return plan.result_name;
+  const SnapshotSet snapshots = list_ready_snapshots(volume);
+  if (volume.mirror.role == MirrorRole::primary && !snapshots.empty() &&
+      snapshots.back().is_superseded) {
+    print_diagnostic(
+        "evac: warning: '{}' can have no further snapshot; delete some and take one, so that "
+        "mirrors and backups get the reverted contents\n",
+        target);
   }
-  return name;
+  return "";
 }
 
 Result<void> revert_volumes(Invocation& invocation, ClusterSession& session,
                             const RevertOptions& options) {
   const std::vector<VolumeRecord> volumes =
       EVAC_TRY(session.call_controller(ListSnapshotsRequest{options.name})).volumes;
+  const RevertPlan plan{
+      .volumes = volumes,
+      .snapshots = EVAC_TRY(find_named_set(volumes, options)),
+      .command = fmt::format("evac volume revert {} {}", options.name, options.snapshot_name),
+      .result_name = make_unused_name(make_timed_name("reverted", get_wall_time()), volumes),
+      .group = volumes.front().name != options.name ? options.name : ""};
+  if (!plan.group.empty()) EVAC_TRY(check_whole_group(session, plan.group, plan.snapshots.front()));
   std::vector<std::string> names;
+  // The interrupted command has kept the contents of a partial volume.
+  std::vector<std::string> kept_names;
   for (const VolumeRecord& volume : volumes) {
-    EVAC_TRY(find_ready_snapshot(volume, options.snapshot_name));
     EVAC_TRY(check_revertible(volume));
-    if (!volume.transfer) EVAC_TRY(check_no_owner(volume, "run `evac volume fence`"));
     names.push_back(volume.name);
+    if (volume.transfer) continue;
+    EVAC_TRY(check_no_owner(volume, "run `evac volume fence`"));
+    if (!options.discards_changes) kept_names.push_back(volume.name);
   }
   // A later snapshot lets the newest one expire. Once a volume is partial, it needs no hold.
   std::vector<SnapshotHolder> holders;
-  for (const VolumeRecord& volume : volumes) {
-    SnapshotHolder& holder = holders.emplace_back(session.get_controllers(), volume, "revert");
-    const SnapshotRecord snapshot = *find_ready_snapshot(volume, options.snapshot_name);
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    SnapshotHolder& holder = holders.emplace_back(session.get_controllers(), volumes[index],
+                                                  make_command_hold("revert", volumes[index]));
+    const SnapshotRecord& snapshot = plan.snapshots[index];
     if (snapshot.expiry_time)
       EVAC_TRY(session.get_loop().run(holder.hold_only(snapshot.uuid, snapshot.uuid)));
   }
   const std::string kept_name =
-      options.discards_changes ? ""
-                               : EVAC_TRY(keep_present_contents(session, options.name, volumes));
-  const std::string command =
-      fmt::format("evac volume revert {} {}", options.name, options.snapshot_name);
+      EVAC_TRY(keep_replaced_contents(session, options.name, volumes, kept_names, "before-revert"));
   EVAC_TRY(session.run_client([&](VolumeClient& client) {
-    return revert_to_snapshot(
-        client, volumes, options.snapshot_name, command,
-        [](const std::string& name) { return make_progress_printer("Reverting " + name); });
+    return revert_to_snapshot(client, plan, [](const std::string& name) {
+      return make_progress_printer("Reverting " + name);
+    });
   }));
   for (SnapshotHolder& holder : holders) EVAC_TRY(session.get_loop().run(holder.release_all()));
+  const std::string result_name = EVAC_TRY(fetch_result_name(session, options.name, plan));
   print_result(invocation,
                {{"volumes", names},
                 {"snapshot", options.snapshot_name},
-                {"before_revert_snapshot", convert_text_to_json(kept_name)}},
-               fmt::format("Reverted {} to {}{}", options.name, options.snapshot_name,
-                           kept_name.empty() ? "" : "; its former contents are in " + kept_name));
+                {"before_revert_snapshot", convert_text_to_json(kept_name)},
+                {"reverted_snapshot", convert_text_to_json(result_name)}},
+               fmt::format("Reverted {} to {}{}{}", options.name, options.snapshot_name,
+                           kept_name.empty() ? "" : "; its former contents are in " + kept_name,
+                           describe_fenced_owners(volumes)));
   return {};
 }
 
@@ -82,7 +132,7 @@ Result<void> clone_snapshot(Invocation& invocation, ClusterSession& session,
       .source = found.snapshot.uuid,
       .command = fmt::format("evac volume clone {} {}", found.get_path(), options.name)};
   SnapshotHolder holder(session.get_controllers(), found.volume,
-                        ("clone-" + options.name).substr(0, kMaximumSnapshotNameLength));
+                        make_command_hold("clone-" + options.name, found.volume));
   VolumeRecord clone;
   EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await open_snapshot(client, found));

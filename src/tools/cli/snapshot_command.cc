@@ -30,8 +30,6 @@ std::string format_path(const SnapshotPath& path) {
 Result<void> create_snapshot(Invocation& invocation, ClusterSession& session,
                              const SnapshotCommandOptions& options) {
   const auto& [target, name] = options.path;
-  // Reports an unreachable cluster after the short default timeout.
-  EVAC_TRY(session.call_controller(ListSnapshotsRequest{target}));
   const CreateSnapshotRequest request{target, name, get_random().draw_uuid(), options.creation};
   const auto response = EVAC_TRY(request_creation(session, request));
   std::string text = fmt::format("Created snapshot {}", format_path(options.path));
@@ -61,16 +59,19 @@ Json convert_snapshot_to_json(const VolumeRecord& volume, const SnapshotRecord& 
                               SnapshotState state, RetentionTime now) {
   constexpr std::array kStateNames = {"pending", "ready", "deleting"};
   const bool is_damaged = state == SnapshotState::ready && volume.layers.has_loss(snapshot.limit);
-  return {{"volume", volume.name},
-          {"name", snapshot.name},
-          {"uuid", fmt::format("{}", snapshot.uuid)},
-          {"group", convert_text_to_json(snapshot.group)},
-          {"state", is_damaged ? "damaged" : kStateNames.at(std::to_underlying(state))},
-          {"creation_time", format_utc_time(snapshot.creation_time)},
-          {"size_bytes", snapshot.size_bytes},
-          {"expiry_time", convert_time_to_json(estimate_wall_time(snapshot.expiry_time, now))},
-          {"lock_end_time", convert_time_to_json(estimate_wall_time(snapshot.lock_end_time, now))},
-          {"holds", snapshot.holds}};
+  Json document = {
+      {"volume", volume.name},
+      {"name", snapshot.name},
+      {"uuid", fmt::format("{}", snapshot.uuid)},
+      {"group", convert_text_to_json(snapshot.group)},
+      {"state", is_damaged ? "damaged" : kStateNames.at(std::to_underlying(state))},
+      {"creation_time", format_utc_time(snapshot.creation_time)},
+      {"size_bytes", snapshot.size_bytes},
+      {"expiry_time", convert_time_to_json(estimate_wall_time(snapshot.expiry_time, now))},
+      {"lock_end_time", convert_time_to_json(estimate_wall_time(snapshot.lock_end_time, now))},
+      {"holds", snapshot.holds}};
+  if (snapshot.is_superseded) document["superseded"] = true;
+  return document;
 }
 
 Result<void> list_snapshots(Invocation& invocation, ClusterSession& session,
@@ -105,7 +106,8 @@ Result<void> list_snapshots(Invocation& invocation, ClusterSession& session,
     const auto get_text = [&](const char* key) {
       return snapshot[key].is_null() ? "-" : snapshot[key].get<std::string>();
     };
-    rows.push_back({get_text("volume") + '/' + get_text("name"), get_text("state"),
+    rows.push_back({get_text("volume") + '/' + get_text("name"),
+                    get_text("state") + (snapshot.contains("superseded") ? ", superseded" : ""),
                     get_text("creation_time"), format_size(snapshot["size_bytes"]),
                     get_text("expiry_time"), get_text("lock_end_time"),
                     fmt::to_string(fmt::join(snapshot["holds"].get<TableRow>(), ","))});

@@ -32,10 +32,63 @@ Task<Result<std::shared_ptr<Volume>>> open_snapshot(VolumeClient& client,
   return client.open_volume(found.get_path(), {.volume_uuid = found.snapshot.uuid});
 }
 
+CreateSnapshotRequest add_observation(CreateSnapshotRequest request,
+                                      std::span<const VolumeRecord> volumes) {
+  auto first = std::ranges::find(volumes, request.target, &VolumeRecord::name);
+  if (first == volumes.end()) first = std::ranges::min_element(volumes, {}, &VolumeRecord::id);
+  request.observation = {first->id, first->snapshots.deletion_count};
+  return request;
+}
+
+CreateSnapshotRequest make_timed_request(const std::string& target, std::string_view prefix,
+                                         std::span<const VolumeRecord> volumes) {
+  // The snapshot of a revert or of a mirror has made a reserved volume thin already.
+  return add_observation({target,
+                          make_unused_name(make_timed_name(prefix, get_wall_time()), volumes),
+                          get_random().draw_uuid(),
+                          {.allows_thin = true}},
+                         volumes);
+}
+
 Result<CreateSnapshotRequest::Response> request_creation(ClusterSession& session,
-                                                         const CreateSnapshotRequest& request) {
+                                                         CreateSnapshotRequest request) {
+  if (!request.observation) {
+    // This also reports an unreachable cluster after the short default timeout.
+    const auto listing = EVAC_TRY(session.call_controller(ListSnapshotsRequest{request.target}));
+    request = add_observation(std::move(request), listing.volumes);
+  }
   return session.call_controller(request,
                                  get_creation_timeout(request.options) + kCreationTimeoutMargin);
+}
+
+Result<std::string> keep_replaced_contents(ClusterSession& session, const std::string& target,
+                                           std::span<const VolumeRecord> volumes,
+                                           std::vector<std::string> names,
+                                           std::string_view prefix) {
+  if (names.size() == volumes.size()) names = {target};
+  std::string snapshot_name;
+  for (const std::string& name : names) {
+    CreateSnapshotRequest request = make_timed_request(name, prefix, volumes);
+    if (snapshot_name.empty()) snapshot_name = request.name;
+    request.name = snapshot_name;
+    request.is_superseded = true;
+    // The snapshot of a demoted volume belongs to a role change.
+    request.is_reserved = volumes.front().mirror.role == MirrorRole::demoted;
+    EVAC_TRY(request_creation(session, request));
+  }
+  return snapshot_name;
+}
+
+std::string describe_fenced_owners(std::span<const VolumeRecord> volumes) {
+  std::string text;
+  for (const VolumeRecord& volume : volumes) {
+    for (const std::string& owner : volume.fences.owners) {
+      text +=
+          fmt::format("\n{1} is still fenced; to let it write, run `evac volume unfence {0} {1}`",
+                      volume.name, owner);
+    }
+  }
+  return text;
 }
 
 Json convert_time_to_json(const std::optional<WallTime>& time) {

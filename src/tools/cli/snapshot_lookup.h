@@ -29,9 +29,26 @@ Result<FoundSnapshot> fetch_snapshot(ClusterSession& session, const SnapshotPath
 Task<Result<std::shared_ptr<Volume>>> open_snapshot(VolumeClient& client,
                                                     const FoundSnapshot& found);
 
-/// Waits until the snapshot is ready, and returns the response with its id.
+/// Returns `request` with its observation of `volumes`, which include those of its target.
+CreateSnapshotRequest add_observation(CreateSnapshotRequest request,
+                                      std::span<const VolumeRecord> volumes);
+/// Returns a request for the snapshot `PREFIX-TIME` of `target`, whose volumes are among `volumes`.
+CreateSnapshotRequest make_timed_request(const std::string& target, std::string_view prefix,
+                                         std::span<const VolumeRecord> volumes);
+/// Waits until the snapshot is ready, and returns the response with its id. It adds the observation
+/// if `request` lacks one.
 Result<CreateSnapshotRequest::Response> request_creation(ClusterSession& session,
-                                                         const CreateSnapshotRequest& request);
+                                                         CreateSnapshotRequest request);
+
+/// Keeps the contents of the `volumes` named `names`, which are about to be replaced, in superseded
+/// snapshots `PREFIX-TIME`. They are one set of `target` if those are all its volumes. Returns the
+/// snapshots' name, which is empty without `names`.
+Result<std::string> keep_replaced_contents(ClusterSession& session, const std::string& target,
+                                           std::span<const VolumeRecord> volumes,
+                                           std::vector<std::string> names, std::string_view prefix);
+
+/// Returns a line, after a line break, for each host that is fenced from one of `volumes`.
+std::string describe_fenced_owners(std::span<const VolumeRecord> volumes);
 
 /// Returns an RFC 3339 string, or null.
 Json convert_time_to_json(const std::optional<WallTime>& time);

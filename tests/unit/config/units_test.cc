@@ -39,6 +39,8 @@ TEST(UnitsTest, ParsesDurations) {
     EXPECT_FALSE(parse_duration(text)) << text;
   }
   EXPECT_FALSE(parse_positive_duration("0s"));
+  EXPECT_EQ(parse_duration("6 MIN").value(), 6min);
+  for (const char* text : {"6M", " 12 M "}) EXPECT_FALSE(parse_duration(text)) << text;
 }
 
 TEST(UnitsTest, ChecksTheBoundsOfNumbers) {

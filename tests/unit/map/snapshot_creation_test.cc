@@ -94,6 +94,31 @@ TEST_F(SnapshotRecordTest, WaitsForTheReportOfThePresentAttempt) {
   EXPECT_EQ(list_names(volume), Names{"first"});
 }
 
+TEST_F(SnapshotRecordTest, CreationTimeIsThatOfTheBoundary) {
+  start_writer(volume);
+  ASSERT_TRUE(request("first"));
+  record_writer_progress(volume, volume.generation, volume.layers.head, WriterProgress::completed);
+  advance_snapshot_creation(members, advance_revision(), RetentionTime() + 12s);
+  EXPECT_EQ(find_ready_snapshot(volume, "first").value().creation_time, WallTime());
+}
+
+TEST_F(SnapshotRecordTest, FenceOfAHostSparesOnlyATransferThatBeginsLater) {
+  start_writer(volume);
+  apply_event(volume, EvictEvent{});
+  ASSERT_TRUE(is_fenced_client(volume, "host"));
+  writer = {{TokenId{8}, volume.sessions.last_claim}, {0, 8}, "host"};
+  const auto activate_writer = [&] {
+    return apply_event(volume, ActivateEvent{writer, volume.generation, true}).outcome;
+  };
+  EXPECT_EQ(activate_writer(), SessionOutcome::refused);
+  volume.transfer = {.token = writer.token.id};
+  EXPECT_EQ(activate_writer(), SessionOutcome::granted);
+  EXPECT_EQ(apply_event(volume, ClaimEvent{writer}).outcome, SessionOutcome::granted);
+  apply_event(volume, EvictEvent{});
+  EXPECT_EQ(activate_writer(), SessionOutcome::refused);
+  EXPECT_EQ(volume.fences.owners, Names{"host"});
+}
+
 TEST_F(SnapshotRecordTest, BarrierAbortsTheAttemptUntilTheVolumeIsSettled) {
   start_writer(volume);
   ASSERT_TRUE(request("first"));

@@ -1,0 +1,14 @@
+# A secondary that a pull had filled could not be promoted (backup-5, backup-12, backup-15)
+
+**Found by** an independent tester (a model), on real processes of release 0.4.
+
+**Symptom.** Every `promote --force` failed with a full disk, although the result needed 24 of 56 MiB. After a crash in a first pull, the next one counted 179 GiB of undecided holes as data.
+
+**Cause.** The copy works in the order of offsets, and stopped before the zeroings that would have freed space. Without a base, it did not wait until the target was settled.
+
+**Fix.** After `no_space`, `copy_changes` trims the target's changes, and tries once more if earlier ones had taken space. It always waits for the settling.
+Zeroing the source's holes first was rejected: it needs the allocation of the whole snapshot in every revert.
+
+**Test.** `test_secondary_that_a_pull_has_filled_is_promoted`. The wait has no test in the project.
+
+**Cost.** A pull that does not fit writes and frees its data in each attempt.

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "map/snapshots.h"
+
+/// Selects the snapshots that secondaries pull; see "Mirrors" in docs/design/snapshot-creation.md.
+/// `sources` and `copies` have the same order.
+namespace evac {
+
+/// Returns the set that secondaries of `sources` are to have. For primaries it is the newest one
+/// that is not superseded. The contents of other volumes are those that their role names.
+std::optional<SnapshotSet> find_current_set(std::span<const VolumeRecord> sources);
+/// Returns the newest set from which the current set of `sources` descends, and which is also ready
+/// on `copies`.
+std::optional<SnapshotSet> find_common_set(std::span<const VolumeRecord> sources,
+                                           std::span<const VolumeRecord> copies);
+
+struct PlannedCopy {
+  size_t volume_index = 0;
+  /// The source's record, with the `is_superseded` that its copy gets.
+  SnapshotRecord snapshot;
+  /// The newest snapshot up to that one which both volumes have, or zero.
+  Uuid base;
+};
+
+/// What one pull copies: a set, or one locked snapshot that must not become the last one.
+struct PullPlan {
+  /// Empty if the secondaries lack nothing.
+  std::vector<PlannedCopy> copies;
+  /// Another pull has to follow at once.
+  bool is_intermediate = false;
+};
+
+/// `cluster_time` is the source's. Fails if the current set precedes what `copies` have pulled.
+Result<PullPlan> plan_next_pull(std::span<const VolumeRecord> sources,
+                                std::span<const VolumeRecord> copies, Duration cluster_time);
+
+}  // namespace evac

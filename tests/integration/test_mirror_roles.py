@@ -1,0 +1,168 @@
+"""Demotions and promotions that are killed, meet a limit, or come in an unusual order."""
+
+import os
+from datetime import datetime, timedelta
+
+import pytest
+
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
+from mirror_sites import SITE_OPTIONS, get_mirror, kill_command, start_mirror, wait_for_pull
+from snapshot_data import (
+    change_volume, connect_snapshot, get_error, list_snapshot_names, wait_for_release,
+)
+from volume_data import assert_contents, create_filled_volume
+
+
+@pytest.fixture
+def sites(start_cluster):
+    return start_cluster(**SITE_OPTIONS), start_cluster(**SITE_OPTIONS)
+
+
+def has_role(cluster, role):
+    return lambda: get_mirror(cluster, "scans")["role"] == role
+
+
+def test_killed_demotion_has_its_final_snapshot(sites):
+    first, second = sites
+    contents = create_filled_volume(first, "scans", MIB)
+    second.run("mirror", "start", "scans", "--from", first.path)
+    kill_command(first, has_role(first, "demoted"), "mirror", "demote", "scans")
+    second.run("mirror", "promote", "scans")
+    assert_contents(second.connect("scans"), contents)
+
+
+def test_killed_promotion_has_a_newest_snapshot_with_its_contents(sites):
+    first, second = sites
+    common = create_filled_volume(first, "scans", MIB)
+    start_mirror(first, second, "scans", "common")
+    second.run("mirror", "promote", "scans", "--force")
+    change_volume(first, "scans", common, [1])
+    first.run("mirror", "demote", "scans")
+    first.run("mirror", "start", "scans", "--from", second.path)
+    kill_command(first, has_role(first, "primary"), "mirror", "promote", "scans", "--force")
+    newest = first.run_json("snapshot", "list", "scans")[-1]
+    assert_contents(connect_snapshot(first, f"scans/{newest['name']}"), common)
+
+
+def test_planned_switch_needs_no_room_in_the_history(sites):
+    first, second = sites
+    contents = create_filled_volume(first, "scans", MIB)
+    while first.run("snapshot", "create", f"scans/s{os.urandom(4).hex()}", "--lock", "1d",
+                    expected_status=None).returncode == 0:
+        contents = change_volume(first, "scans", contents, list(range(16)))
+    assert "times its size" in get_error(first, "snapshot", "create", "scans/refused")
+    second.run("mirror", "start", "scans", "--from", first.path)
+    first.run("mirror", "demote", "scans")
+    second.run("mirror", "promote", "scans")
+    assert_contents(second.connect("scans"), contents)
+
+
+def test_demotion_exceeds_the_maximum_of_snapshots(start_cluster):
+    cluster = start_cluster(**SITE_OPTIONS)
+    cluster.create_volume("scans", MIB)
+    for index in range(256):
+        cluster.run("snapshot", "create", f"scans/s{index}")
+    assert "maximum of 256" in get_error(cluster, "snapshot", "create", "scans/refused")
+    final = cluster.run_json("mirror", "demote", "scans")["snapshot"]
+    assert get_mirror(cluster, "scans")["last_snapshot"] == final
+
+
+def test_source_cannot_follow_its_own_secondary(sites):
+    first, second = sites
+    contents = create_filled_volume(first, "scans", MIB)
+    start_mirror(first, second, "scans", "common")
+    second.kill_processes("gateway-0")
+    contents = change_volume(first, "scans", contents, [1])
+    first.run("mirror", "demote", "scans")
+    error = get_error(first, "mirror", "start", "scans", "--from", second.path)
+    assert "still a secondary" in error
+    second.start_process("gateway-0")
+    second.run("mirror", "promote", "scans")
+    assert_contents(second.connect("scans"), contents)
+
+
+def test_promotion_keeps_the_base_of_the_failback(sites):
+    first, second = sites
+    first.create_volume("scans", MIB)
+    first.run("snapshot", "create", "scans/expired", "--keep", "1ms")
+    second.run("mirror", "start", "scans", "--from", first.path)
+    wait_for_pull(second, "scans", "expired")
+    second.run("mirror", "promote", "scans", "--force")
+    [row] = second.run_json("snapshot", "list", "scans")
+    creation, expiry = map(datetime.fromisoformat, (row["creation_time"], row["expiry_time"]))
+    assert expiry - creation >= timedelta(days=30)
+
+
+def test_forced_promotion_of_a_group_selects_its_snapshots_by_uuid(sites):
+    first, second = sites
+    contents = {name: create_filled_volume(first, name, MIB) for name in ("data", "log")}
+    first.run("snapshot", "create", "log/nightly")
+    second.run("mirror", "start", "log", "--from", first.path)
+    wait_for_pull(second, "log", "nightly")
+    first.run("snapshot", "create", "log/other")
+    wait_until(lambda: first.run("snapshot", "delete", "log/nightly",
+                                 expected_status=None).returncode == 0, "the move of the hold")
+    contents["log"] = change_volume(first, "log", contents["log"], [1])
+    first.run("group", "create", "db", "data", "log")
+    first.run("snapshot", "create", "db/nightly")
+    second.run("mirror", "start", "data", "--from", first.path)
+    for name, snapshot in (("data", "nightly"), ("log", "nightly-2")):
+        wait_for_pull(second, name, snapshot)
+        second.run("mirror", "demote", name)
+    second.kill_processes("gateway-0")
+    second.run("mirror", "start", "db", "--from", first.path)
+    second.run("mirror", "promote", "db", "--force")
+    second.start_process("gateway-0")
+    for name, expected in contents.items():
+        assert_contents(second.connect(name), expected)
+
+
+@pytest.mark.parametrize("is_pulled", [False, True])
+def test_group_with_a_new_member_can_be_promoted(sites, is_pulled):
+    first, second = sites
+    contents = create_filled_volume(first, "data", MIB)
+    first.create_volume("log", MIB)
+    first.run("group", "create", "db", "data", "log")
+    start_mirror(first, second, "db", "monday")
+    second.run("snapshot", "policy", "set", "db", "daily", "--every", "1d", "--keep", "7d")
+    second.kill_processes("gateway-0")
+    index_contents = create_filled_volume(first, "index", MIB)
+    first.run("group", "delete", "db")
+    first.run("group", "create", "db", "data", "index", "log")
+    first.run("snapshot", "create", "db/tuesday")
+    second.run("mirror", "demote", "db")
+    second.run("mirror", "start", "db", "--from", first.path)
+    policies = second.run_json("snapshot", "policy", "list", "index")
+    assert [policy["name"] for policy in policies] == ["daily"]
+    if is_pulled:
+        second.start_process("gateway-0")
+        wait_for_pull(second, "db", "tuesday")
+    omitted = second.run_json("mirror", "promote", "db", "--force")["omitted_volumes"]
+    if is_pulled:
+        assert_contents(second.connect("index"), index_contents)
+    else:
+        second.start_process("gateway-0")
+    assert omitted == ([] if is_pulled else ["index"])
+    assert_contents(second.connect("data"), contents)
+    second.run("snapshot", "create", "db/wednesday")
+    assert ("wednesday" in list_snapshot_names(second, "index")) == is_pulled
+
+
+def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster):
+    first, second = start_cluster(**SITE_OPTIONS, disk_size="128MiB"), start_cluster(**SITE_OPTIONS)
+    first.create_volume("scans", 64 * MIB)
+    contents = change_volume(first, "scans", bytes(64 * MIB), list(range(256)))
+    start_mirror(first, second, "scans", "small")
+    handle = first.connect("scans")
+    for offset in range(0, 16 * MIB, 2 * BLOCK_SIZE):
+        handle.trim(BLOCK_SIZE, offset)
+    for offset in range(16 * MIB, 64 * MIB, 4 * MIB):
+        handle.pwrite(os.urandom(4 * MIB), offset)
+    handle.shutdown()
+    wait_for_release(first, "scans")
+    first.run("snapshot", "create", "scans/large")
+    wait_until(lambda: "full" in str(get_mirror(second, "scans")["last_error"]), "a failed pull")
+    first.stop_all()
+    second.run("mirror", "promote", "scans", "--force")
+    assert_contents(second.connect("scans"), contents)
