@@ -4,6 +4,7 @@
 #include "map/snapshots.h"
 #include "protocol/copy_messages.h"
 #include "protocol/lease_messages.h"
+#include "protocol/range_messages.h"
 #include "protocol/snapshot_messages.h"
 #include "simulation/scripted_extent.h"
 #include "support/journal_damage.h"
@@ -124,6 +125,36 @@ class SnapshotReplicaTest : public ScriptedExtentTest {
   VolumeClient* client = nullptr;
   std::shared_ptr<Volume> volume;
 };
+
+TEST_F(SnapshotReplicaTest, PrefetchedHeadIsNotServedForAHoleWithItsVersion) {
+  run_volume_script([&]() -> Task<Result<void>> {
+    const SnapshotRecord snapshot = EVAC_CO_TRY(co_await create_snapshot("empty"));
+    // The concurrent ballots of several blocks have one version, as these writes do.
+    const Generation generation = get_record().generation;
+    const Version version{std::to_underlying(generation), 1};
+    for (const DiskId disk : entry.current) {
+      for (uint32_t index = 0; index <= kSpareBlockCount; ++index) {
+        Block block{.index = index, .version = version, .layer = get_record().layers.head};
+        if (index == 0) {
+          block.data = make_block(1);
+          block.checksum = compute_crc32c(block.data.get_span());
+        }
+        EVAC_CO_TRY(
+            co_await call_replica(*client, disk, generation, WriteBlockRequest{.block = block}));
+      }
+    }
+    co_await sleep_for(kFloorTime);
+    for (const DiskId disk : entry.current) {
+      EXPECT_EQ((co_await get_summary(disk)).version_floor, version);
+      EVAC_CO_TRY(co_await call_replica(*client, disk, Generation::none,
+                                        PrefetchBlocksRequest{.block_count = 1}));
+    }
+    co_await sleep_for(100ms);
+    co_await expect_values(snapshot.limit, std::vector{0});
+    co_await expect_values(kHeadLimit, std::vector{1});
+    co_return {};
+  });
+}
 
 TEST_F(SnapshotReplicaTest, DrainCopiesEveryLayerAndTheTrimsBelowTheFloor) {
   run_volume_script([&]() -> Task<Result<void>> {

@@ -1,5 +1,7 @@
 #include "server/copy/shared_scan.h"
 
+#include "server/record_identity.h"
+
 namespace evac {
 namespace {
 
@@ -92,10 +94,9 @@ SourceBatch SharedScan::find_prefix(const FetchBlocksRequest& request,
   SourceBatch prefix;
   for (size_t position = 0; position < request.indices.size(); ++position) {
     const auto [index, limit] = request.get_address(position);
-    const Version version = store.get_version_info(request.header.extent, index, limit).version;
-    const auto block = std::ranges::find_if(last_batch_.blocks, [&](const Block& read) {
-      return read.index == index && read.version == version;
-    });
+    const BlockInfo stored = store.get_version_info(request.header.extent, index, limit);
+    const auto block = std::ranges::find_if(
+        last_batch_.blocks, [&](const Block& read) { return is_same_record(read, stored); });
     if (block == last_batch_.blocks.end()) break;
     prefix.blocks.push_back(*block);
     prefix.lease = last_batch_.lease;

@@ -1,6 +1,7 @@
 #include "server/replica/read_ahead_cache.h"
 
 #include "protocol/range_messages.h"
+#include "server/record_identity.h"
 
 namespace evac {
 namespace {
@@ -30,7 +31,7 @@ Task<void> ReadAheadCache::prefetch_blocks(HostedDisk& disk, ExtentId extent, Ve
     const Key key{disk.id, extent, index};
     const BlockInfo stored = disk.store->get_version_info(extent, index, first.limit);
     if (const auto found = entries_.find(key); found != entries_.end()) {
-      if (found->second.loaded || found->second.block.version == stored.version) continue;
+      if (found->second.loaded || is_same_record(found->second.block, stored)) continue;
       entries_.erase(found);
     }
     if (stored.state != BlockState::data) continue;
@@ -87,7 +88,7 @@ Task<std::vector<Block>> ReadAheadCache::read_blocks(HostedDisk& disk, ExtentId 
       continue;
     }
     const BlockInfo stored = store.get_version_info(extent, index, first.limit);
-    const bool is_current = stored.version == found->second.block.version;
+    const bool is_current = is_same_record(found->second.block, stored);
     if (is_current) {
       blocks.push_back(found->second.block);
     } else {
