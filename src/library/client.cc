@@ -203,8 +203,9 @@ ResultTask<void> move_to_trash(Executor& executor, std::string name) {
   const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor));
   const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
   co_return co_await change_volume(
-      executor,
-      evac::DeleteVolumeRequest{.volume = volume.id, .reference = make_reference(volume)});
+      executor, evac::DeleteVolumeRequest{.volume = volume.id,
+                                          .reference = make_reference(volume),
+                                          .last_claim = volume.sessions.last_claim});
 }
 
 }  // namespace

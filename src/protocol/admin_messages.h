@@ -75,6 +75,9 @@ struct DeleteVolumeRequest {
   /// Bypasses the trash.
   bool is_purge = false;
   std::optional<VolumeReference> reference;
+  /// That of the sender's lookup. The request can arrive long after its sender has given up, and
+  /// must not delete what a later session has written.
+  std::optional<Generation> last_claim;
 };
 
 enum class DiskState : uint8_t { active = 0, draining = 1, drained = 2, offline = 3, failed = 4 };

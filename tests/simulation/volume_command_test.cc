@@ -62,6 +62,21 @@ TEST_F(VolumeCommandTest, ControllerWithoutMapStoreAnswersOnlyMonitoringRequests
   });
 }
 
+TEST_F(VolumeCommandTest, DelayedDeletionSparesAVolumeThatALaterSessionHasWritten) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const VolumeRecord record = EVAC_CO_TRY(co_await create_volume(client, "scans"));
+    DeleteVolumeRequest request{record.id, false, true, make_reference(record),
+                                record.sessions.last_claim};
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("scans"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    co_await volume->close();
+    co_await expect_error(client.get_controllers(), request, ErrorCode::conflict);
+    request.last_claim = map.find_volume(record.id)->sessions.last_claim;
+    EVAC_CO_TRY(co_await client.get_controllers().call(request));
+    co_return {};
+  });
+}
+
 TEST_F(VolumeCommandTest, RefusesVolumeThatWasRenamedSinceItsLookup) {
   run_commands([&](ControllerClient& controllers, VolumeRecord volume) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await controllers.call(RenameVolumeRequest{volume.id, "scans", "archive"}));

@@ -138,6 +138,12 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         EVAC_TRY(check_reference(volume, request.reference));
         volume.name_revision = state.get_revision();
         if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
+        if (request.last_claim && request.last_claim != volume.sessions.last_claim) {
+          return make_error(ErrorCode::conflict,
+                            "volume '{}' was not deleted: it has had a new writer or a fence since "
+                            "the command began",
+                            volume.name);
+        }
         if (request.is_purge) EVAC_TRY(check_purgeable(volume, get_cluster_time(state)));
         abandon_snapshot_creation(volume);
         apply_ownership_event(volume, EvictEvent{}, state.get_revision());

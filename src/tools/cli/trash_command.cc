@@ -21,7 +21,8 @@ Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
   EVAC_TRY(session.call_controller(
-      DeleteVolumeRequest{volume.id, options.is_forced, options.is_purge, make_reference(volume)},
+      DeleteVolumeRequest{volume.id, options.is_forced, options.is_purge, make_reference(volume),
+                          volume.sessions.last_claim},
       kVolumeChangeTimeout));
   print_result(
       invocation, convert_to_json(volume),
