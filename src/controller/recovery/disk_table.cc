@@ -14,6 +14,17 @@ DiskTable::DiskTable(const MapState& state, std::span<const DiskRecord> present_
   for (const DiskRecord& record : present_disks) {
     get_disk(record.id).is_present = get_disk(record.id).is_witness = true;
   }
+  mark_unused_log_devices();
+}
+
+void DiskTable::mark_unused_log_devices() {
+  std::set<std::string_view> servers;
+  for (const Disk& disk : disks_) {
+    if (!disk.record.is_log_device && disk.is_missing()) servers.insert(disk.record.server);
+  }
+  for (Disk& disk : disks_) {
+    if (disk.record.is_log_device) disk.is_empty = !servers.contains(disk.record.server);
+  }
 }
 
 DiskTable::Disk& DiskTable::get_disk(DiskId id) {
@@ -66,7 +77,8 @@ size_t DiskTable::count_missing_servers() const {
 size_t DiskTable::count_absent_servers() const {
   std::set<std::string_view> servers;
   for (const Disk& disk : disks_) {
-    if (!disk.is_present && (!is_removed(disk.record) || disk.record.is_unreconciled)) {
+    if (!disk.is_present && !disk.record.is_log_device &&
+        (!is_removed(disk.record) || disk.record.is_unreconciled)) {
       servers.insert(disk.record.server);
     }
   }
@@ -74,7 +86,9 @@ size_t DiskTable::count_absent_servers() const {
 }
 
 void DiskTable::mark_missing_disks() {
-  for (Disk& disk : disks_) disk.record.is_unreconciled |= disk.is_missing();
+  for (Disk& disk : disks_) {
+    disk.record.is_unreconciled |= disk.is_missing() && !disk.record.is_log_device;
+  }
 }
 
 void DiskEvidence::add_copy(DiskCopy copy, Revision revision) {
@@ -149,6 +163,7 @@ DiskTable DiskEvidence::build_table(DiskId last_member, std::vector<std::string>
                                     ? "nothing records its id"
                                     : fmt::format("another disk is {}", former_id)));
   }
+  table.mark_unused_log_devices();
   return table;
 }
 

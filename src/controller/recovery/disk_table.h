@@ -44,7 +44,10 @@ class DiskTable {
   size_t count_missing_servers() const;
   /// Also counts the absent disks that the map lists as empty, which an incomplete map cannot know.
   size_t count_absent_servers() const;
-  /// Sets DiskRecord::is_unreconciled of the missing disks.
+  /// A flash device has no extent, so it counts as missing only beside a missing data disk of its
+  /// server, which can need it to open.
+  void mark_unused_log_devices();
+  /// Sets DiskRecord::is_unreconciled of the missing data disks.
   void mark_missing_disks();
 
  private:

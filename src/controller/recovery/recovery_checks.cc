@@ -12,7 +12,7 @@ std::vector<DiskId> list_unreconciled_disks(const MapState& state) {
   std::set<std::string_view> servers;
   std::vector<DiskId> ids;
   for (const auto& [id, disk] : state.get_disks()) {
-    if (!disk.is_unreconciled) continue;
+    if (!disk.is_unreconciled || disk.is_log_device) continue;
     servers.insert(disk.server);
     if (disk.presence != DiskPresence::removed) ids.push_back(id);
   }

@@ -251,7 +251,7 @@ ConfirmationTally RecoveryMonitor::tally_confirmations() const {
       .do_write_sets_span_racks = fleet_.get_domains().get_expected_rack_count() == kReplicaCount &&
                                   fleet_.get_census().count_single_racks() == 0};
   for (const auto& [id, disk] : cache_.get_state().get_disks()) {
-    if (disk.is_lost() || confirming_servers_.contains(disk.server)) continue;
+    if (!disk.has_capacity() || confirming_servers_.contains(disk.server)) continue;
     // The operator has just rebuilt the map without the disk. In an image of etcd, the flag does
     // not show that the disk has stayed absent.
     if (disk.is_unreconciled && has_observed_rebuild_) continue;

@@ -10,13 +10,14 @@ namespace {
 constexpr Duration kStorageTimeout = 5s;
 constexpr Duration kFirstPollInterval = 1ms;
 
-/// Returns the disks that store the record of `volume`, or, without one, the common records.
+/// Returns the disks that store the record of `volume`, or, without one, the common records. A
+/// rebuild does not wait for a flash device, so its copies do not count.
 std::vector<DiskId> list_record_holders(const MapState& state, VolumeId volume) {
   // The purge of a volume is a common record.
   if (state.find_volume(volume) == nullptr) {
     std::vector<DiskId> ids;
     for (const auto& [id, disk] : state.get_disks()) {
-      if (!disk.is_lost()) ids.push_back(id);
+      if (disk.has_capacity()) ids.push_back(id);
     }
     return ids;
   }
@@ -115,10 +116,13 @@ Task<Result<void>> confirm_stored_change(const ControllerState& controller, Volu
 
 Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
                                         const std::vector<DiskId>& disks) {
-  const std::vector<DiskId> live_disks = list_record_holders(controller.get_map(), VolumeId::none);
-  const DiskGrouping grouping = compute_disk_grouping(live_disks.size());
+  const MapState& state = controller.get_map();
+  const DiskGrouping grouping = compute_disk_grouping(std::ranges::count_if(
+      state.get_disks(), [](const auto& element) { return !element.second.is_lost(); }));
   std::vector<std::vector<DiskId>> groups(grouping.group_count);
-  for (const DiskId id : live_disks) groups[grouping.get_group(id)].push_back(id);
+  for (const DiskId id : list_record_holders(state, VolumeId::none)) {
+    groups[grouping.get_group(id)].push_back(id);
+  }
   std::set<std::vector<DiskId>> holder_sets;
   for (const DiskId id : disks) holder_sets.insert(groups[grouping.get_group(id)]);
   return wait_for_holders(controller, std::move(holder_sets));

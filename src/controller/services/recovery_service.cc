@@ -195,7 +195,9 @@ Result<void> RecoveryService::check_missing_disks(const MapPlan& plan, TimePoint
   // A server that the records do not name says nothing about their age.
   std::set<std::string_view> recorded_servers;
   for (const DiskTable::Disk& disk : plan.table.get_disks()) {
-    if (disk.record.presence != DiskPresence::removed) recorded_servers.insert(disk.record.server);
+    if (disk.record.presence != DiskPresence::removed && !disk.record.is_log_device) {
+      recorded_servers.insert(disk.record.server);
+    }
   }
   std::erase_if(waiting_disks,
                 [&](const DiskRecord& disk) { return !recorded_servers.contains(disk.server); });
