@@ -30,6 +30,10 @@
 #ifndef LATE_RINGS
 #define LATE_RINGS 0
 #endif
+/* Openings that cannot store their frames, and serve them from memory. */
+#ifndef DEFERRALS
+#define DEFERRALS 0
+#endif
 /* Drops, floors, reversions, trims and ballots. */
 #ifndef OPERATIONS
 #define OPERATIONS 0
@@ -65,6 +69,8 @@ mtype:rule = {
   restart_repairs_headers, replay_if_newer, replay_from_position,
   drop_cancels_frames, floor_awaits_frames, reversion_awaits_frames,
   missing_ring_stays_bound, ring_awaits_late_replay, operation_cancels_missing_frames,
+  deferred_replay_stays_bound, ring_awaits_deferred_replay, operation_awaits_deferred_replay,
+  drop_cancels_deferred_frames,
   resumption_keeps_frames, resumption_empties_torn_frames, resumption_keeps_damage,
   resumption_repairs_before_mark, resumption_spares_end, lost_ring_does_not_resume
 };
@@ -131,7 +137,11 @@ byte last_version; byte acknowledged_version; bool is_data_acknowledged;
 byte write_count; byte request_count; byte crash_count; byte damage_count; byte loss_count;
 byte operation_count; byte stream_count; byte stall_count; byte relocation_count;
 byte resumption_count;
-hidden byte i, j, s, last, end, required_end, identity, is_lost, is_damaged;
+/* The open disk has `deferred_version` only in memory and in its ring. */
+bool is_deferring; byte deferred_version; byte deferred_contents; byte deferral_count;
+/* Its ring has a replayable frame, which the journal can supersede. */
+bool has_deferred_frame;
+hidden byte i, j, s, last, end, required_end, identity, is_lost, is_damaged, is_replayable;
 
 inline copy_journal(to, from) {
   to.version = from.version; to.contents = from.contents; to.floor = from.floor;
@@ -249,9 +259,11 @@ inline replay_ring(r) {
   for (s : (last == 0 -> end : HEADER(r, last).first_retained) .. end - 1) {
     scan_frame(r);
     j = identity % 8;
-    WHEN(identity != 255 && identity / 64 == DURABLE.stream[r] &&
+    is_replayable = identity != 255 && identity / 64 == DURABLE.stream[r] &&
          (identity / 8 % 8 >= DURABLE.stream_position[r] || !HAS_RULE(replay_from_position)) &&
-         identity / 8 % 8 >= DURABLE.first_uncancelled &&
+         identity / 8 % 8 >= DURABLE.first_uncancelled;
+    WHEN(is_replayable && is_deferring, has_deferred_frame = true);
+    WHEN(is_replayable &&
          (IS_NEWER(j) || (j == APPENDED.version && APPENDED.contents == LOST && !is_damaged) ||
           !HAS_RULE(replay_if_newer)),
       APPENDED.version = j; APPENDED.contents = (is_damaged -> LOST : DATA);
@@ -377,6 +389,7 @@ inline cut_power(r) {
   :: d_step { rings[r].phase == READ_ONLY && \
               (is_open || loss_count < LOSSES || !HAS_RULE(ring_awaits_replay)) && \
               (!has_missing_ring || !HAS_RULE(ring_awaits_late_replay)) && \
+              (!is_deferring || !HAS_RULE(ring_awaits_deferred_replay)) && \
               (crash_count < CRASHES || crash_count == 0) -> \
        WHEN(!is_open && HAS_RULE(ring_awaits_replay), loss_count++; has_fault = true); \
        find_last_header(r); rings[r].phase = RESTARTING; \
@@ -399,6 +412,7 @@ inline cut_power(r) {
        damage_count++; has_fault = true; headers[(p) % RING_SIZE].field = true }
 #define DAMAGE_STEPS(p) DAMAGE_STEP(p, is_invalid) DAMAGE_STEP(p, has_damaged_block)
 #define CAN_OPERATE (is_open && operation_count < OPERATIONS && CAN_APPEND(1))
+#define MAY_PASS_DEFERRED (!has_deferred_frame || !HAS_RULE(operation_awaits_deferred_replay))
 
 inline end_versions() {
   APPENDED.version = 0; APPENDED.contents = HOLE; APPENDED.ended_version = last_version;
@@ -418,6 +432,20 @@ inline cancel_missing_frames() {
   WHEN(has_missing_ring && HAS_RULE(operation_cancels_missing_frames),
        has_missing_ring = false; has_fault = true; APPENDED.is_salvaged = true; end_bindings();
        REPORT_REACHED(true, cancelled_frames))
+}
+
+/* Opens the disk with the result of its replay in memory. The last request of the ring can lack its
+ * mark, so a version that only this opening shows is safe from a power loss, but not from damage. */
+inline defer_replay() {
+  deferral_count++; is_deferring = true; is_lost = false; append_record(); replay_ring(0);
+  WHEN(APPENDED.version != DURABLE.version,
+       deferred_version = APPENDED.version; deferred_contents = APPENDED.contents;
+       WHEN(DAMAGES == 0, acknowledge(deferred_version, true)));
+  APPENDED.version = DURABLE.version; APPENDED.contents = DURABLE.contents;
+  APPENDED.is_salvaged = APPENDED.is_salvaged || is_lost;
+  CHECK(no_false_error, has_fault || !is_lost);
+  WHEN(!HAS_RULE(deferred_replay_stays_bound), end_bindings());
+  is_replayed = true; is_open = true
 }
 
 inline write_directly(new_contents) {
@@ -479,13 +507,13 @@ end_of_steps:
   :: d_step { CAN_OPERATE -> write_directly(HOLE) }
   :: d_step { CAN_OPERATE -> write_directly(DATA) }
   :: d_step {
-       CAN_OPERATE && (!HAS_LIVE_FRAME || !HAS_RULE(floor_awaits_frames)) ->
+       CAN_OPERATE && (!HAS_LIVE_FRAME || !HAS_RULE(floor_awaits_frames)) && MAY_PASS_DEFERRED ->
        operation_count++; last_version++; append_record(); cancel_missing_frames();
        APPENDED.floor = last_version;
        WHEN(APPENDED.contents == HOLE, APPENDED.version = 0)
      }
   :: d_step {
-       CAN_OPERATE && (!HAS_LIVE_FRAME || !HAS_RULE(reversion_awaits_frames)) ->
+       CAN_OPERATE && (!HAS_LIVE_FRAME || !HAS_RULE(reversion_awaits_frames)) && MAY_PASS_DEFERRED ->
        operation_count++; append_record(); cancel_missing_frames();
        end_versions(); APPENDED.floor = 0
      }
@@ -494,6 +522,9 @@ end_of_steps:
        operation_count++; append_record(); cancel_missing_frames();
        end_versions(); APPENDED.floor = 0;
        WHEN(HAS_RULE(drop_cancels_frames), APPENDED.first_uncancelled = frame_count);
+       WHEN(is_deferring && APPENDED.stream[0] != 0 && HAS_RULE(drop_cancels_deferred_frames),
+            APPENDED.first_uncancelled = WRITE_COUNT);
+       deferred_version = 0;
        for (i : first_live .. frame_count - 1) { frames[i].state = STORED }
        skip
      }
@@ -505,7 +536,8 @@ end_of_steps:
 #endif
        d_step {
          crash_count++; has_garbled_header = false; is_open = false; is_replayed = false;
-         has_missing_ring = false;
+         has_missing_ring = false; is_deferring = false; has_deferred_frame = false;
+         deferred_version = 0; deferred_contents = 0;
          for (i : 1 .. queued_count) { copy_journal(journal[i], empty_journal) }
          clear_frames();
          for (i : 0 .. RING_COUNT - 1) { is_unbinding[i] = false }
@@ -534,6 +566,21 @@ end_of_steps:
        late_ring_count++; is_replayed = true; append_record();
        has_missing_ring = HAS_RULE(missing_ring_stays_bound);
        WHEN(!has_missing_ring, end_bindings())
+     }
+  :: d_step {
+       !is_open && !is_replayed && deferral_count < DEFERRALS && DURABLE.stream[0] != 0 &&
+       rings[0].stream == 0 && crash_count < CRASHES -> defer_replay()
+     }
+  :: d_step {
+       is_deferring && APPENDED.stream[0] != 0 && CAN_APPEND(2) ->
+       WHEN(IS_NEWER(deferred_version),
+            append_record(); APPENDED.version = deferred_version;
+            APPENDED.contents = deferred_contents; REPORT_REACHED(true, deferred_replay));
+       append_record(); end_bindings()
+     }
+  :: d_step {
+       is_deferring && DURABLE.stream[0] == 0 ->
+       is_deferring = false; has_deferred_frame = false; deferred_version = 0; deferred_contents = 0
      }
   :: d_step { !is_open && is_replayed && queued_count == 0 && crash_count < CRASHES ->
        is_open = true; clear_frames();

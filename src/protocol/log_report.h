@@ -1,11 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
 
 namespace evac {
+
+/// Returns the part of a disk's UUID that is the low half of its stream ids.
+inline uint32_t get_disk_tag(Uuid disk) { return static_cast<uint32_t>(disk.low); }
 
 /// A disk's part in the write log of its server; see docs/design/write-log.md. The totals start
 /// when the disk is opened.
@@ -28,6 +32,9 @@ struct LogReport {
   std::vector<Uuid> missing_hosts;
   /// Describes the disk's ring.
   bool has_frames_of_closed_disk = false;
+  /// The tags of the open and closed disks that can be bound to the ring.
+  /// Absent until the ring has been read, and while further disks can bind to it.
+  std::optional<std::vector<uint32_t>> bound_disk_tags;
 };
 
 }  // namespace evac

@@ -47,7 +47,7 @@ struct LoggedServer {
   }
 
   Task<void> open_disk(Disk& disk) {
-    while (!disk.store) {
+    for (int attempt_count = 0; !disk.store;) {
       auto memory = std::make_unique<MemoryDevice>(
           disk.image,
           MemoryDeviceOptions{.maximum_latency = maximum_latency, .seed = get_random()()});
@@ -68,6 +68,7 @@ struct LoggedServer {
           std::move(device),
           {kTestClusterId, kExtentBlocks, /*disk_key=*/"", log.get(), read_cache_bytes});
       EVAC_CHECK(opened || opened.error().code == ErrorCode::unavailable);
+      EVAC_CHECK(++attempt_count < 1000);
       if (opened) disk.store = std::move(*opened);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -25,6 +26,9 @@ struct LogStatistics {
   /// The open disks that are bound to it.
   uint32_t ring_stream_count = 0;
   bool has_frames_of_closed_disk = false;
+  /// The get_disk_tag of the open and closed disks that can be bound to it. Absent until the ring
+  /// has been read.
+  std::optional<std::vector<uint32_t>> bound_disk_tags;
 
   /// These describe the store's own client writes since its opening.
   uint64_t dirty_block_count = 0;

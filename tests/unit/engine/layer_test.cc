@@ -370,6 +370,26 @@ TEST(LayeredFrameTest, ErasureIncludesALoggedWrite) {
   EXPECT_EQ(store->get_block_info(make_extent(0), 0).layer, Layer{layer - 1});
 }
 
+TEST(LayeredFrameTest, ReclamationIncludesARecordThatADestagingHasNotCommitted) {
+  LoggedServer server(1, /*has_flash=*/true);
+  server.restart();
+  BlockStore& store = *server.disks[0].store;
+  ASSERT_TRUE(server.write(0, make_layered_block(0, 0, 1)));
+  server.bind_disk(0);
+  // Without a layer table, the destaging keeps the version of layer 0.
+  ASSERT_TRUE(server.write(0, make_layered_block(0, 1, 2)));
+  for (int count = 0; !store.has_incomplete_write(make_extent(0), {1, 2}, 0); ++count) {
+    ASSERT_LT(count, 5000);
+    server.runtime.run_for(1ms);
+  }
+  const auto table = std::make_shared<LayerTable>();
+  table->set_layers(make_extent(0).volume, {.head = Layer{1}});
+  store.set_layer_table(table);
+  ASSERT_TRUE(server.runtime.run(store.reclaim_versions(make_extent(0))));
+  server.runtime.run_for(3s);
+  EXPECT_EQ(store.count_retained_records(make_extent(0)), 0);
+}
+
 TEST(LayeredFrameTest, LargestHeaderFitsInItsPage) {
   const store::FrameIdentity identity{UINT64_MAX,
                                       UINT64_MAX,

@@ -13,8 +13,10 @@ constexpr size_t kWorkersPerDisk = 3;
 /// result against the contract of BlockStore.
 class CrashRun {
  public:
-  CrashRun(uint64_t seed, bool has_flash)
-      : server_(has_flash ? 2 : 3, has_flash, seed), has_only_flash_(has_flash && seed % 2 != 0) {
+  CrashRun(uint64_t seed, bool has_flash, bool has_unwritable_openings)
+      : server_(has_flash ? 2 : 3, has_flash, seed),
+        has_only_flash_(has_flash && seed % 2 != 0),
+        has_unwritable_openings_(has_unwritable_openings) {
     server_.options.uses_hard_disks = !has_only_flash_;
     server_.options.host_replacement_interval = 3s;
     server_.options.binding_lead_time = 1s;
@@ -75,7 +77,10 @@ class CrashRun {
     }
     while (has_only_flash_ && get_random().draw_bool(0.4))
       run_without_disk(get_random().draw_below(2));
+    // The disk serves its frames from memory, until inject_faults or the next restart heals it.
+    server_.disks[0].faults.write_error_rate = has_unwritable_openings_ ? 1 : 0;
     server_.restart();
+    server_.disks[0].faults.write_error_rate = 0;
   }
 
   /// The flash ring has to keep the frames of the absent disk while the other one writes.
@@ -236,18 +241,19 @@ class CrashRun {
 
   LoggedServer server_;
   const bool has_only_flash_;
+  const bool has_unwritable_openings_;
   std::vector<DiskModel> models_;
   uint64_t counter_ = 0;
   /// For each version with data, the version under which that data was first written.
   std::map<uint64_t, uint64_t> data_counters_;
 };
 
-void run_seeds(bool has_flash) {
+void run_seeds(bool has_flash, bool has_unwritable_openings = false) {
   const char* const count_text = std::getenv("EVAC_LOG_SEED_COUNT");
   const uint64_t seed_count = count_text != nullptr ? std::stoull(count_text) : 30;
   uint64_t logged_count = 0;
   for (uint64_t seed = 0; seed < seed_count; ++seed) {
-    logged_count += CrashRun(seed, has_flash).run();
+    logged_count += CrashRun(seed, has_flash, has_unwritable_openings).run();
     ASSERT_FALSE(testing::Test::HasFailure()) << "seed=" << seed;
   }
   EXPECT_GT(logged_count, 200 * seed_count);
@@ -256,6 +262,10 @@ void run_seeds(bool has_flash) {
 TEST(WriteLogCrashTest, KeepsEveryReportedVersionWithFlash) { run_seeds(true); }
 
 TEST(WriteLogCrashTest, KeepsEveryReportedVersionWithHardDisks) { run_seeds(false); }
+
+TEST(WriteLogCrashTest, KeepsEveryReportedVersionOfDiskThatCannotStoreItsReplay) {
+  run_seeds(true, /*has_unwritable_openings=*/true);
+}
 
 }  // namespace
 }  // namespace evac::write_log_crash_test

@@ -1,7 +1,8 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cmath>
 
+#include "protocol/log_report.h"
 #include "support/logged_server.h"
 
 namespace evac::write_log_test {
@@ -153,6 +154,22 @@ TEST_F(WriteLogTest, LostFlashMakesOnlyBoundDisksSalvagedAndKeepsDestagedBlocks)
   EXPECT_FALSE(disks[1].store->is_salvaged());
 }
 
+TEST_F(WriteLogTest, FlashThatDiesDuringItsScanIsMissingAndReplayedLater) {
+  log_write(make_data_block(0, 5));
+  const Uuid flash_uuid = disks[kFlash].store->get_uuid();
+  disks[kFlash].is_absent = true;
+  start_restart();
+  runtime.run(open_disk(disks[kFlash]));
+  disks[kFlash].inject_faults({.fail = true});
+  runtime.run(openings.join());
+  EXPECT_EQ(get_statistics(0).missing_hosts, std::vector{flash_uuid});
+  EXPECT_FALSE(get_statistics(0).has_late_ring);
+  EXPECT_EQ(get_statistics(kFlash).bound_disk_tags, std::nullopt);
+  disks[kFlash].is_absent = false;
+  restart();
+  EXPECT_EQ(get_info(0).version.minor, 5);
+}
+
 TEST_F(WriteLogTest, LateFlashIsReplayedAtNextOpeningUnlessItsExtentWasDropped) {
   for (const bool is_dropped : {false, true}) {
     bind_disk(0);
@@ -296,11 +313,13 @@ TEST_F(WriteLogTest, RingWithFramesOfAbsentDiskServesOtherDisks) {
   log_write(make_zero_block(kExtentBlocks - 1, 1000));
   log_write(make_data_block(1, 6));
   damage_flash({get_frame_offset(1) + kPageSize});
+  const uint32_t tag = get_disk_tag(get_store().get_uuid());
   disks[0].is_absent = true;
   for (int count = 0; count < 2; ++count) {
     restart();
     write_laps();
     EXPECT_TRUE(get_statistics(kFlash).has_frames_of_closed_disk);
+    EXPECT_THAT(get_statistics(kFlash).bound_disk_tags, testing::Optional(testing::Contains(tag)));
   }
   disks[0].is_absent = false;
   restart();

@@ -17,22 +17,30 @@ LogBindings::~LogBindings() {
   if (log_ != nullptr) log_->erase_streams(layout_.uuid);
 }
 
-Task<Result<void>> LogBindings::end_replay(std::vector<LogBinding> missing) {
-  has_missing_ring_ = !missing.empty();
-  std::vector<uint64_t> streams;
-  std::ranges::transform(missing, std::back_inserter(streams), &LogBinding::stream);
-  EVAC_CO_TRY(co_await metadata_.get_journal().commit(
-      metadata_.append_log_position({std::move(missing), get_first_frame()})));
-  if (log_ == nullptr) co_return {};
-  log_->set_streams(layout_.uuid, std::move(streams));
-  log_->set_missing_hosts(layout_.uuid, list_missing_hosts());
+void LogBindings::start_replay(std::vector<LogBinding> missing,
+                               std::vector<StreamPosition> positions) {
+  missing_bindings_ = std::move(missing);
+  replayed_positions_ = std::move(positions);
+  replayed_bindings_ = metadata_.get_log_state().position.bindings;
+  std::erase_if(replayed_bindings_, [&](const LogBinding& binding) {
+    return std::ranges::count(missing_bindings_, binding.stream, &LogBinding::stream) > 0;
+  });
+  if (log_ != nullptr) log_->set_missing_hosts(layout_.uuid, list_missing_hosts());
+}
+
+Task<Result<void>> LogBindings::end_replay() {
+  if (!replay_end_position_) {
+    replay_end_position_ = metadata_.append_log_position({missing_bindings_, get_first_frame()});
+  }
+  EVAC_CO_TRY(co_await metadata_.get_journal().commit(*replay_end_position_));
+  replayed_bindings_.clear();
+  publish_streams();
   co_return {};
 }
 
 std::vector<Uuid> LogBindings::list_missing_hosts() const {
   std::vector<Uuid> hosts;
-  if (!has_missing_ring_) return hosts;
-  for (const LogBinding& binding : metadata_.get_log_state().position.bindings) {
+  for (const LogBinding& binding : missing_bindings_) {
     if (std::ranges::count(hosts, binding.host) == 0) hosts.push_back(binding.host);
   }
   return hosts;
@@ -46,7 +54,7 @@ bool LogBindings::has_late_ring() const {
 }
 
 void LogBindings::abandon_missing_rings() {
-  if (!std::exchange(has_missing_ring_, false)) return;
+  if (std::exchange(missing_bindings_, {}).empty()) return;
   append_position(get_first_frame());
   metadata_.get_journal().request_commit();
   publish_streams();
@@ -76,7 +84,7 @@ LogBindings::Binding* LogBindings::select_binding() {
 }
 
 void LogBindings::update_bindings(bool is_writing) {
-  if (has_missing_ring_) return;
+  if (has_missing_ring() || is_replaying()) return;
   const RingList rings = is_writing ? log_->select_rings(layout_.is_encrypted()) : RingList();
   JournalWriter& journal = metadata_.get_journal();
   const auto is_selected = [&](const Binding& binding) {
@@ -144,6 +152,7 @@ bool LogBindings::has_full_ring() const {
 
 JournalPosition LogBindings::append_position(uint64_t first_frame) {
   LogPosition position{.first_frame = first_frame};
+  if (!replay_end_position_) position.bindings = replayed_bindings_;
   for (const Binding& binding : bindings_) {
     if (binding.state == State::bound || binding.state == State::leaving) {
       position.bindings.push_back({binding.ring->host, binding.stream, binding.first_frame});
@@ -153,6 +162,10 @@ JournalPosition LogBindings::append_position(uint64_t first_frame) {
 }
 
 Task<Result<uint64_t>> LogBindings::commit_positions(const LoggedWrites& writes) {
+  if (is_replaying()) {
+    EVAC_CO_TRY(co_await end_replay());
+    co_return writes.get_end_number();
+  }
   const auto find_unresolved_number = [&](const auto& is_selected) {
     const auto frame = std::ranges::find_if(writes.get_frames(), [&](const Frame& candidate) {
       return candidate.state != FrameState::resolved && is_selected(candidate);
@@ -177,10 +190,14 @@ Task<Result<uint64_t>> LogBindings::commit_positions(const LoggedWrites& writes)
 void LogBindings::publish_streams() const {
   std::vector<uint64_t> streams;
   std::ranges::transform(bindings_, std::back_inserter(streams), &Binding::stream);
+  std::ranges::transform(missing_bindings_, std::back_inserter(streams), &LogBinding::stream);
+  std::ranges::transform(replayed_bindings_, std::back_inserter(streams), &LogBinding::stream);
   if (log_ != nullptr) log_->set_streams(layout_.uuid, std::move(streams));
 }
 
 std::vector<StreamPosition> LogBindings::list_acknowledged_positions() const {
+  // The disk shows the replayed frames, of which the last ones can lack their mark.
+  if (is_replaying()) return replayed_positions_;
   std::vector<StreamPosition> positions;
   for (const Binding& binding : bindings_) {
     if (binding.acknowledged_end > 0)

@@ -40,9 +40,12 @@ class LogBindings {
   LogBindings(const LogBindings&) = delete;
   ~LogBindings();
 
-  /// Commits a position with only `missing`, and keeps those streams needed.
-  Task<Result<void>> end_replay(std::vector<LogBinding> missing);
-  bool has_missing_ring() const { return has_missing_ring_; }
+  /// Divides the journal's bindings into `missing` and the replayed ones, which stay until
+  /// commit_positions. `positions` are the ends of their streams.
+  void start_replay(std::vector<LogBinding> missing, std::vector<StreamPosition> positions);
+  /// True until the journal has all replayed frames, and no longer names their streams.
+  bool is_replaying() const { return !replayed_bindings_.empty(); }
+  bool has_missing_ring() const { return !missing_bindings_.empty(); }
   std::vector<Uuid> list_missing_hosts() const;
   /// True if another opening could fetch a missing ring now.
   bool has_late_ring() const;
@@ -59,7 +62,7 @@ class LogBindings {
   bool needs_destaging() const;
   bool has_full_ring() const;
   /// Commits replay positions that pass the resolved frames of `writes`, and releases those frames
-  /// in their rings. Returns the position of the disk.
+  /// in their rings. Returns the position of the disk. While is_replaying, all must be resolved.
   Task<Result<uint64_t>> commit_positions(const LoggedWrites& writes);
   /// Tells the rings which streams to list.
   void publish_streams() const;
@@ -68,6 +71,7 @@ class LogBindings {
  private:
   /// Appends the replay position `first_frame` with the present bindings.
   JournalPosition append_position(uint64_t first_frame);
+  Task<Result<void>> end_replay();
   bool is_active(const Binding& binding) const;
   uint64_t get_first_frame() const { return metadata_.get_log_state().position.first_frame; }
   Task<void> bind_stream(std::shared_ptr<RingHandle> ring, uint64_t stream);
@@ -78,8 +82,12 @@ class LogBindings {
   /// Null if the store has no write log.
   WriteLog* log_;
   std::list<Binding> bindings_;
-  /// While it is set, the disk binds to no ring.
-  bool has_missing_ring_ = false;
+  /// These are from before the opening. Until both kinds have ended, the disk binds to no ring.
+  std::vector<LogBinding> missing_bindings_;
+  std::vector<LogBinding> replayed_bindings_;
+  std::vector<StreamPosition> replayed_positions_;
+  /// The record that omits the replayed bindings, once it is appended.
+  std::optional<JournalPosition> replay_end_position_;
   TaskScope tasks_;
 };
 

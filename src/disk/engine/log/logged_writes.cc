@@ -28,7 +28,7 @@ void LoggedWrites::acknowledge_frame(Frame& frame) {
   frame.is_acknowledged = true;
   if (frame.block.version > head.version && frame.block.layer >= head.layer) {
     const bool replaces_data = head.state != BlockState::zero && head.layer == frame.block.layer;
-    added_block_count_ += (frame.block.data.empty() ? 0 : 1) - (replaces_data ? 1 : 0);
+    added_block_count_ += (frame.has_data() ? 1 : 0) - (replaces_data ? 1 : 0);
   } else {
     counted_state_.reset();
   }
@@ -113,8 +113,10 @@ std::map<BlockKey, VersionChain> LoggedWrites::get_logged_chains(
     const StoredVersion* const stored = find_version(chain, frame.block.layer);
     if (stored != nullptr && stored->entry.version > frame.block.version) continue;
     // A frame has no slot yet, and any slot number marks it as data.
-    const uint32_t slot = frame.block.data.empty() ? kZeroSlot : 0;
-    insert_version(chain, {frame.block.layer, {frame.block.version, slot}});
+    const uint32_t slot = frame.has_data() ? 0 : kZeroSlot;
+    insert_version(chain, {.layer = frame.block.layer,
+                           .entry = {frame.block.version, slot},
+                           .is_corrupt = frame.is_damaged});
   }
   return chains;
 }
@@ -130,7 +132,7 @@ void LoggedWrites::count_logged_versions(RetainedSummary& summary,
 
 BlockInfo LoggedWrites::get_version_info(VersionKey key) const {
   const Frame* const frame = find_frame_at(key);
-  return frame != nullptr ? describe_block(frame->block)
+  return frame != nullptr ? frame->get_block_info()
                           : describe_version(key.block.index, index_.get_version(key));
 }
 
@@ -181,6 +183,11 @@ std::vector<ExtentId> LoggedWrites::list_extents() const {
 
 std::vector<ExtentId> LoggedWrites::list_corrupt_extents() const {
   std::vector<ExtentId> extents = index_.list_corrupt_extents();
+  for (const Frame& frame : frames_) {
+    if (frame.is_damaged && std::ranges::count(extents, frame.extent) == 0) {
+      extents.insert(std::ranges::upper_bound(extents, frame.extent), frame.extent);
+    }
+  }
   std::erase_if(extents, [&](ExtentId extent) { return !get_summary(extent).has_corrupt_block(); });
   return extents;
 }
@@ -190,7 +197,8 @@ ExtentSummary LoggedWrites::get_summary(ExtentId extent) const {
   for (const Frame* frame : list_visible_frames(extent)) {
     const BlockInfo stored = index_.get_block_info(frame->get_key());
     summary.digest += compute_digest_change(stored, summary.version_floor, frame->block.version);
-    if (!frame->block.data.empty()) ++summary.data_block_count;
+    if (frame->has_data()) ++summary.data_block_count;
+    if (frame->is_damaged) ++summary.corrupt_block_count;
     if (stored.state != BlockState::zero) --summary.data_block_count;
     if (stored.state == BlockState::corrupt) --summary.corrupt_block_count;
   }
@@ -211,7 +219,7 @@ std::vector<RangeDigest> LoggedWrites::list_range_digests(ExtentId extent) const
 
 BlockInfo LoggedWrites::get_block_info(BlockKey key) const {
   const Frame* const frame = find_visible_frame(key);
-  return frame != nullptr ? describe_block(frame->block) : index_.get_block_info(key);
+  return frame != nullptr ? frame->get_block_info() : index_.get_block_info(key);
 }
 
 std::vector<BlockInfo> LoggedWrites::get_table(ExtentId extent, uint32_t first_index,
@@ -244,7 +252,7 @@ std::vector<uint32_t> LoggedWrites::overlay_rows(std::vector<BlockInfo>& rows, E
   std::vector<uint32_t> indices;
   for (const Frame* frame : list_visible_frames(extent)) {
     if (frame->block.index < first_index || frame->block.index - first_index >= count) continue;
-    logged_rows.push_back(describe_block(frame->block));
+    logged_rows.push_back(frame->get_block_info());
     indices.push_back(frame->block.index);
   }
   if (indices.empty()) return {};
@@ -256,8 +264,7 @@ std::vector<uint32_t> LoggedWrites::overlay_rows(std::vector<BlockInfo>& rows, E
 
 int64_t LoggedWrites::count_added_blocks(const Frame& frame) const {
   if (!is_newer(frame)) return 0;
-  return (frame.block.data.empty() ? 0 : 1) -
-         (index_.get_entry(frame.get_key()).has_data() ? 1 : 0);
+  return (frame.has_data() ? 1 : 0) - (index_.get_entry(frame.get_key()).has_data() ? 1 : 0);
 }
 
 uint64_t LoggedWrites::get_data_block_count(uint64_t index_state) const {

@@ -20,6 +20,13 @@ enum class FrameState : uint8_t {
 struct Frame : LoggedBlock {
   BlockKey get_key() const { return {extent, block.index}; }
   VersionKey get_version_key() const { return {get_key(), block.layer}; }
+  /// A damaged frame counts as data, like a corrupt block.
+  bool has_data() const { return is_damaged || !block.data.empty(); }
+  BlockInfo get_block_info() const {
+    BlockInfo info = describe_block(block);
+    if (is_damaged) info.state = BlockState::corrupt;
+    return info;
+  }
   SlotClaim make_claim(uint32_t slot) const {
     return {.key = get_key(), .entry = {block.version, slot}, .layer = block.layer};
   }

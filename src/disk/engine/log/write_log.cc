@@ -1,6 +1,7 @@
 #include "disk/engine/log/write_log.h"
 
 #include "disk/engine/log/log_ring.h"
+#include "protocol/log_report.h"
 
 namespace evac {
 namespace {
@@ -26,6 +27,28 @@ void store::RingHandle::post_function(std::move_only_function<void(LogRing&)> fu
 bool WriteLog::has_bindings() const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(streams_, [](const auto& disk) { return !disk.second.empty(); });
+}
+
+void WriteLog::add_disks(const std::vector<Uuid>& disks) {
+  const std::scoped_lock lock(mutex_);
+  are_disks_known_ = true;
+  for (const Uuid disk : disks) {
+    if (!streams_.contains(disk)) closed_disks_.try_emplace(disk, true);
+  }
+}
+
+Result<void> WriteLog::check_disks_unbound() const {
+  const std::scoped_lock lock(mutex_);
+  if (!are_disks_known_) {
+    return make_error(ErrorCode::conflict, "no disk has opened, for lack of a controller");
+  }
+  for (const auto& [disk, streams] : streams_) {
+    if (!streams.empty()) return make_error(ErrorCode::conflict, "disk_uuid={} is bound", disk);
+  }
+  for (const auto& [disk, can_be_bound] : closed_disks_) {
+    if (can_be_bound) return make_error(ErrorCode::conflict, "disk_uuid={} is not open", disk);
+  }
+  return {};
 }
 
 void WriteLog::add_ring(std::shared_ptr<store::RingHandle> ring) {
@@ -117,17 +140,18 @@ std::shared_ptr<store::RingHandle> WriteLog::take_next_host() {
 
 uint64_t WriteLog::draw_stream_id(Uuid disk) {
   // The id 0 stands for no stream.
-  return (get_random()() & ~kDiskTagMask) | (kDiskTagMask + 1) | (disk.low & kDiskTagMask);
+  return (get_random()() & ~kDiskTagMask) | (kDiskTagMask + 1) | get_disk_tag(disk);
 }
 
 void WriteLog::set_streams(Uuid disk, std::vector<uint64_t> streams) {
   const std::scoped_lock lock(mutex_);
   streams_[disk] = std::move(streams);
+  closed_disks_.erase(disk);
 }
 
 void WriteLog::erase_streams(Uuid disk) {
   const std::scoped_lock lock(mutex_);
-  streams_.erase(disk);
+  if (const auto streams = streams_.extract(disk)) closed_disks_[disk] = !streams.mapped().empty();
 }
 
 bool WriteLog::is_stream_used(uint64_t stream) const {
@@ -151,7 +175,7 @@ bool WriteLog::is_stream_needed(uint64_t stream) const {
   const std::scoped_lock lock(mutex_);
   bool is_disk_open = false;
   for (const auto& [disk, streams] : streams_) {
-    if (((disk.low ^ stream) & kDiskTagMask) != 0) continue;
+    if (get_disk_tag(disk) != (stream & kDiskTagMask)) continue;
     if (std::ranges::count(streams, stream) > 0) return true;
     is_disk_open = true;
   }

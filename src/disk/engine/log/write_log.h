@@ -108,11 +108,18 @@ class WriteLog {
   explicit WriteLog(WriteLogOptions options) : options_(std::move(options)) {}
 
   const WriteLogOptions& get_options() const { return options_; }
-  /// Makes every disk destage and unbind. Later writes are direct.
+  /// Makes every disk destage and unbind. Later writes wait for that destaging, and are direct.
   void request_stop() { is_stopping_ = true; }
   bool is_stopping() const { return is_stopping_; }
+  /// The total shows whether a stop makes progress.
+  void add_destaged_blocks(uint64_t block_count) { destaged_block_count_ += block_count; }
+  uint64_t get_destaged_block_count() const { return destaged_block_count_; }
   /// False if every open disk is self-contained.
   bool has_bindings() const;
+  /// Tells that the server has these disks. Each can be bound until it opens.
+  void add_disks(const std::vector<Uuid>& disks);
+  /// Fails unless every disk of the server is known to be self-contained.
+  Result<void> check_disks_unbound() const;
 
   void add_ring(std::shared_ptr<store::RingHandle> ring);
   void remove_ring(const store::RingHandle& ring);
@@ -134,7 +141,7 @@ class WriteLog {
   bool is_stream_needed(uint64_t stream) const;
   /// True if an open disk has the stream.
   bool is_stream_used(uint64_t stream) const;
-  /// Sets the hosts of the rings that the open `disk` has not been able to replay.
+  /// Sets the hosts of the rings that `disk` waits for, or has opened without.
   void set_missing_hosts(Uuid disk, std::vector<Uuid> hosts);
   bool is_host_missing(Uuid host) const;
 
@@ -144,6 +151,7 @@ class WriteLog {
 
   const WriteLogOptions options_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<uint64_t> destaged_block_count_ = 0;
   mutable std::mutex mutex_;
   store::RingList rings_;
   /// The hard disks that take turns, and the one that replaces `hosts_[replaced_index_]` next.
@@ -156,6 +164,9 @@ class WriteLog {
   Duration skipped_time_{};
   std::map<Uuid, std::vector<uint64_t>> streams_;
   std::map<Uuid, std::vector<Uuid>> missing_hosts_;
+  /// Whether each closed disk can be bound.
+  std::map<Uuid, bool> closed_disks_;
+  bool are_disks_known_ = false;
 };
 
 }  // namespace evac
