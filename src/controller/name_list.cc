@@ -14,4 +14,11 @@ std::string summarize_names(const std::vector<std::string>& names) {
   return fmt::format("{} and {} more", text, names.size() - listed.size());
 }
 
+std::string summarize_disk_ids(const std::vector<DiskId>& disks) {
+  std::vector<std::string> names;
+  names.reserve(disks.size());
+  for (const DiskId id : disks) names.push_back(fmt::format("{}", id));
+  return summarize_names(names);
+}
+
 }  // namespace evac

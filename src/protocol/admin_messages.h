@@ -122,7 +122,8 @@ struct DiskSummary {
   uint64_t held_bytes = 0;
   /// The controller's map can be behind etcd, rolled back or incomplete.
   bool is_map_outdated = false;
-  /// The disk is a former holder that can have the last copy of a lost block.
+  /// The disk is a former holder that can have the last copy of a lost block, or its write log can
+  /// have acknowledged writes of another disk.
   bool is_needed_holder = false;
   /// The disk in service that has the drive, or the location, of this failed or removed one.
   DiskId successor = DiskId::none;
@@ -164,7 +165,8 @@ struct ChangeDisksRequest {
 
   DiskAction action = DiskAction::drain;
   std::vector<DiskId> disks;
-  /// Marks disks as failed even if they can hold the last copies of an extent.
+  /// Marks disks as failed even if they can hold the last copies of an extent, and removes them
+  /// even if an absent disk can need their write log.
   bool is_forced = false;
 };
 

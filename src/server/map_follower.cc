@@ -17,11 +17,10 @@ bool is_log_host_eligible(const DiskInstruction& instruction) {
 
 LogReport make_log_report(const HostedDisk& disk) {
   const LogStatistics statistics = disk.store->get_log_statistics();
+  const bool is_eligible = is_log_host_eligible(disk.instruction);
   return {.is_ring_active = statistics.ring_state == RingState::active,
           .is_ring_starting = statistics.ring_state == RingState::starting,
-          .is_ring_released = !is_log_host_eligible(disk.instruction) &&
-                              statistics.ring_state != RingState::starting &&
-                              statistics.ring_stream_count == 0,
+          .is_ring_released = !is_eligible && statistics.ring_stream_count == 0,
           .ring_bytes = statistics.ring_bytes,
           .ring_used_bytes = statistics.ring_used_bytes,
           .ring_written_bytes = statistics.ring_written_bytes,
@@ -29,7 +28,8 @@ LogReport make_log_report(const HostedDisk& disk) {
           .logged_write_count = statistics.logged_write_count,
           .direct_write_count = statistics.direct_write_count,
           .missing_hosts = statistics.missing_hosts,
-          .has_frames_of_closed_disk = statistics.has_frames_of_closed_disk};
+          .has_frames_of_closed_disk = statistics.has_frames_of_closed_disk,
+          .bound_disk_tags = is_eligible ? std::nullopt : statistics.bound_disk_tags};
 }
 
 DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {

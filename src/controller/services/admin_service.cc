@@ -10,6 +10,7 @@
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
 #include "controller/services/flash_status.h"
+#include "controller/services/log_dependents.h"
 #include "controller/services/missing_logs.h"
 #include "controller/services/record_wait.h"
 
@@ -109,6 +110,16 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
                                                                                           : "";
   }
   return make_error(ErrorCode::invalid_argument, "unknown action={}", std::to_underlying(action));
+}
+
+Result<void> check_log_dependents(const Fleet& fleet, const MapState& state,
+                                  const std::set<DiskId>& hosts) {
+  const LogDependents dependents(fleet, state);
+  for (const DiskId id : hosts) {
+    if (state.find_disk(id)->presence == DiskPresence::removed) continue;
+    EVAC_TRY(dependents.check_host_removal(fleet.get_disk(id)));
+  }
+  return {};
 }
 
 Result<void> validate_scores(const MapState& state, const SetDiskRiskRequest& request) {
@@ -229,6 +240,7 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
           if (request.action == DiskAction::remove) {
             // In a rolled-back map, a disk can look empty although it holds later writes.
             EVAC_TRY(controller_.recovery.check_confirmed());
+            if (!request.is_forced) EVAC_TRY(check_log_dependents(controller_.fleet, state, disks));
             if (replace_with_removal_fence(transaction, state, batch)) batch.clear();
           }
           return {};

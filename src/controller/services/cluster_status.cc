@@ -11,6 +11,7 @@
 #include "controller/services/class_status.h"
 #include "controller/services/flash_status.h"
 #include "controller/services/health_checks.h"
+#include "controller/services/log_dependents.h"
 #include "controller/services/missing_logs.h"
 #include "controller/services/placement_status.h"
 
@@ -27,7 +28,7 @@ DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t exten
   if (!fleet.is_available(disk)) return DiskState::offline;
   if (!disk.record.is_flagged()) return DiskState::active;
   const bool is_empty = disk.record.is_log_device
-                            ? is_flash_drained(fleet, disk)
+                            ? disk.report.log.is_ring_released
                             : extent_count == 0 && disk.report.usage.used_bytes == 0;
   return is_empty ? DiskState::drained : DiskState::draining;
 }
@@ -168,6 +169,7 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
                                          const std::vector<DiskId>& removed_disks) {
   std::vector<DiskSummary> summaries;
   const MissingLogs missing_logs = list_missing_logs(controller.fleet);
+  const LogDependents dependents(controller.fleet, controller.get_map());
   const std::set<DiskId> holders = list_needed_holders(controller.fleet, controller.get_map());
   for (const FleetDisk& disk : controller.fleet.get_disks()) {
     if (disk.record.presence == DiskPresence::removed &&
@@ -176,6 +178,10 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
     }
     const size_t extent_count = controller.get_map().get_disk_extents(disk.record.id).size();
     const DiskState state = get_disk_state(controller.fleet, disk, extent_count);
+    const bool has_needed_log =
+        missing_logs.contains(disk.record.uuid) ||
+        (extent_count == 0 && (state == DiskState::drained || state == DiskState::failed) &&
+         disk.record.presence != DiskPresence::removed && dependents.is_host_needed(disk));
     summaries.push_back(
         {.record = disk.record,
          .state = state,
@@ -188,8 +194,7 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
          .service_time = disk.report.statistics.service_time,
          .last_scrub_time = disk.report.last_scrub_time,
          .held_bytes = state == DiskState::failed ? 0 : disk.report.usage.held_bytes,
-         .is_needed_holder =
-             holders.contains(disk.record.id) || missing_logs.contains(disk.record.uuid),
+         .is_needed_holder = holders.contains(disk.record.id) || has_needed_log,
          .log = disk.report.log});
     if (disk.record.is_log_device) {
       summaries.back().flash_condition = get_flash_condition(controller.fleet, disk);

@@ -23,19 +23,9 @@ FlashCondition get_flash_condition(const Fleet& fleet, const FleetDisk& device) 
   return is_starting ? FlashCondition::starting : FlashCondition::stalled;
 }
 
-bool is_flash_drained(const Fleet& fleet, const FleetDisk& device) {
-  const auto is_awaited = [&](const FleetDisk& disk) {
-    return disk.server_number == device.server_number && disk.record.has_capacity() &&
-           !fleet.is_available(disk);
-  };
-  const LogReport& log = device.report.log;
-  return log.is_ring_released &&
-         !(log.has_frames_of_closed_disk && std::ranges::any_of(fleet.get_disks(), is_awaited));
-}
-
 Result<void> check_flash_removal(const Fleet& fleet, const FleetDisk& device) {
   if (device.record.is_lost() || device.report.has_failed ||
-      (fleet.is_available(device) && is_flash_drained(fleet, device))) {
+      (fleet.is_available(device) && device.report.log.is_ring_released)) {
     return {};
   }
   return make_error(
@@ -49,9 +39,13 @@ void check_flash_devices(const Fleet& fleet, std::vector<HealthCheck>& checks) {
   std::vector<const FleetDisk*> devices;
   std::set<uint32_t> running_servers;
   std::set<uint32_t> encrypted_servers;
+  std::set<uint32_t> data_servers;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (disk.record.is_log_device && disk.record.presence != DiskPresence::removed) {
+    if (disk.record.presence == DiskPresence::removed) continue;
+    if (disk.record.is_log_device) {
       devices.push_back(&disk);
+    } else {
+      data_servers.insert(disk.server_number);
     }
   }
   if (devices.empty()) return;
@@ -75,7 +69,10 @@ void check_flash_devices(const Fleet& fleet, std::vector<HealthCheck>& checks) {
   };
   constexpr const char* kReplacement =
       "Run `evac flash add` for a new device, and `evac flash remove ID` for this one.";
-  add_check("flash_failed", "have failed, so writes are slower", kReplacement,
+  add_check("flash_failed", "have failed or are missing, so writes are slower",
+            "Return a missing device to its server, because after a crash it holds acknowledged "
+            "writes. If it is destroyed, run `evac flash add` for a new device, and `evac flash "
+            "remove ID` for this one.",
             [](const FleetDisk&, auto condition) { return condition == FlashCondition::failed; });
   add_check("flash_stalled", "are slow or do not answer, so writes are slower",
             "If that persists, run `evac flash remove ID`, and add a new device.",
@@ -86,6 +83,11 @@ void check_flash_devices(const Fleet& fleet, std::vector<HealthCheck>& checks) {
             });
   add_check("flash_flagged", "are flagged and take no writes, so writes are slower", kReplacement,
             [](const FleetDisk&, auto condition) { return condition == FlashCondition::flagged; });
+  add_check("flash_unused", "are in servers without data disks",
+            "If the server has left the cluster, run `evac flash remove --force ID`.",
+            [&](const FleetDisk& device, auto /*condition*/) {
+              return !data_servers.contains(device.server_number);
+            });
   add_check("flash_worn",
             fmt::format("have used at least {}% of their endurance", kWornEndurancePercent),
             kReplacement, [](const FleetDisk& device, auto condition) {

@@ -11,10 +11,7 @@ void check_flash_devices(const Fleet& fleet, std::vector<HealthCheck>& checks);
 
 FlashCondition get_flash_condition(const Fleet& fleet, const FleetDisk& device);
 
-/// True if the running `device` takes no writes, and holds none of a disk that has not failed.
-bool is_flash_drained(const Fleet& fleet, const FleetDisk& device);
-
-/// Fails if a disk can still need the ring of `device`.
+/// Fails if `device` is offline or still takes writes. See LogDependents for those that it holds.
 Result<void> check_flash_removal(const Fleet& fleet, const FleetDisk& device);
 
 }  // namespace evac

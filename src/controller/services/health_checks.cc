@@ -93,7 +93,8 @@ void check_salvaged_disks(const ControllerState& controller, Checks& checks) {
              "{} lost its journal or write log, was rolled back or came from another server, "
              "and has blocks that no other copy confirms",
              id),
-         "Start the other disks of its extents. If they are gone, `evac disk accept-salvage` "
+         "Start the other disks of its extents, and return their missing write logs. If they are "
+         "gone, `evac disk accept-salvage` "
          "serves the blocks, some of which can be outdated."});
   }
 }

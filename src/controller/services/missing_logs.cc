@@ -3,16 +3,6 @@
 #include "controller/name_list.h"
 
 namespace evac {
-namespace {
-
-std::string summarize_waiting_disks(const std::vector<DiskId>& disks) {
-  std::vector<std::string> names;
-  names.reserve(disks.size());
-  for (const DiskId id : disks) names.push_back(fmt::format("{}", id));
-  return summarize_names(names);
-}
-
-}  // namespace
 
 MissingLogs list_missing_logs(const Fleet& fleet) {
   MissingLogs logs;
@@ -39,7 +29,7 @@ void check_missing_logs(const Fleet& fleet, std::vector<HealthCheck>& checks) {
                      disks.size(), fleet.get_disk(disks.front()).record.server,
                      host != hosts.end() ? fmt::format("{}", host->second)
                                          : fmt::format("the device with uuid={}", uuid),
-                     summarize_waiting_disks(disks)),
+                     summarize_disk_ids(disks)),
          "They copy the missing writes from other servers, or replay the log when its device is in "
          "their server again. If neither is possible, `evac disk accept-salvage --force` gives up "
          "the writes of the last seconds before the crash."});
@@ -54,7 +44,7 @@ Result<void> check_log_host_removal(const Fleet& fleet, const DiskRecord& host) 
       ErrorCode::conflict,
       "cannot remove {}: its write log can hold acknowledged writes of {}. Wait until "
       "the check missing_write_log of `evac status` has ended",
-      host.id, summarize_waiting_disks(log->second));
+      host.id, summarize_disk_ids(log->second));
 }
 
 }  // namespace evac

@@ -306,8 +306,10 @@ void register_disk_commands(Command root) {
   add_list_command("remove", "Unregister drained or failed disks, and erase drained plaintext ones",
                    "evac disk remove disk-1",
                    [](Invocation& invocation, ClusterSession& session, const DiskOptions& values) {
-                     return remove_disks(invocation, session, values.ids);
-                   });
+                     return remove_disks(invocation, session, values.ids, values.is_forced);
+                   })
+      .add_flag("--force", "Even if their write logs can hold writes of absent disks",
+                options->is_forced);
   add_selection_command(
       "fail", "Confirm that offline disks are powered off or destroyed, or give up stalled ones",
       fail_disks)
@@ -315,7 +317,7 @@ void register_disk_commands(Command root) {
                 options->is_forced);
   add_list_command("accept-salvage", "Serve salvaged blocks that no other copy can confirm",
                    "evac disk accept-salvage disk-1", accept_salvage)
-      .add_flag("--force", "Also give up the acknowledged writes in a missing write log",
+      .add_flag("--force", "Also give up the writes in a missing write log of any member",
                 options->is_forced);
   add_list_command("accept-loss", "Give up the unreadable last copies that block a drain or repair",
                    "evac disk accept-loss disk-1", accept_block_loss);

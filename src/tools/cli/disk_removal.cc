@@ -67,8 +67,8 @@ Result<std::vector<DiskSummary>> find_settled_disks(ClusterSession& session,
 }  // namespace
 
 Result<void> remove_disks(Invocation& invocation, ClusterSession& session,
-                          const std::vector<std::string>& ids) {
-  ChangeDisksRequest request{DiskAction::remove};
+                          const std::vector<std::string>& ids, bool is_forced) {
+  ChangeDisksRequest request{.action = DiskAction::remove, .is_forced = is_forced};
   for (const std::string& id : ids) request.disks.push_back(EVAC_TRY(parse_disk_id(id)));
   const auto disks = EVAC_TRY(find_settled_disks(session, ids, {.removed_disks = request.disks}));
   EVAC_TRY(session.call_controller(request));

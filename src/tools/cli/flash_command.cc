@@ -83,7 +83,7 @@ Result<void> remove_flash_devices(Invocation& invocation, ClusterSession& sessio
   for (const DiskId id : request.removed_disks) {
     EVAC_TRY(release_flash_device(session, id, options.is_forced));
   }
-  return remove_disks(invocation, session, options.ids);
+  return remove_disks(invocation, session, options.ids, options.is_forced);
 }
 
 }  // namespace
@@ -98,7 +98,8 @@ void register_flash_commands(Command root) {
       .add_command("remove", "Empty and unregister flash devices, and erase plaintext ones",
                    {"evac flash remove disk-3"}, make_cluster_action(remove_flash_devices, options))
       .add_list({"ID", "", "Ids from `evac flash list`", Presence::required}, options->ids)
-      .add_flag("--force", "Also remove offline devices, and give up the writes on them",
+      .add_flag("--force",
+                "Also remove devices that are offline or can hold writes of absent disks",
                 options->is_forced);
 }
 

@@ -62,14 +62,5 @@ TEST_F(FlashStatusTest, RefusesRemovalUntilRunningServerHasReleasedRing) {
   EXPECT_TRUE(check_flash_removal(fleet, get_device()));
 }
 
-TEST_F(FlashStatusTest, RefusesRemovalWhileRingHasFramesOfOfflineDisk) {
-  flag_disk(2);
-  get_device().report.log = {.is_ring_released = true, .has_frames_of_closed_disk = true};
-  set_presence(1, DiskPresence::offline);
-  EXPECT_FALSE(check_flash_removal(fleet, get_device()));
-  set_presence(1, DiskPresence::failed);
-  EXPECT_TRUE(check_flash_removal(fleet, get_device()));
-}
-
 }  // namespace
 }  // namespace evac::flash_status_test
