@@ -10,6 +10,11 @@ namespace evac {
 namespace {
 
 constexpr size_t kSalvagedExtentsInParallel = 64;
+constexpr std::string_view kMissingLogAdvice =
+    "has not replayed its write log, whose device is missing; `evac status` names it. Return the "
+    "device. If it is destroyed, pass --force, which gives up the writes of the last seconds "
+    "before "
+    "the crash, also acknowledged ones, where no other copy has them";
 
 Result<void> check_acceptance(const HostedDisk& disk, bool is_forced) {
   const LogStatistics log = disk.store->get_log_statistics();
@@ -20,12 +25,7 @@ Result<void> check_acceptance(const HostedDisk& disk, bool is_forced) {
                       disk.id);
   }
   if (log.missing_hosts.empty() || is_forced) return {};
-  return make_error(
-      ErrorCode::conflict,
-      "{} has not replayed its write log, whose device is missing; `evac status` names it. "
-      "Return the device. If it is destroyed, pass --force, which gives up the writes of the "
-      "last seconds before the crash, also acknowledged ones, where no other copy has them",
-      disk.id);
+  return make_error(ErrorCode::conflict, "{} {}", disk.id, kMissingLogAdvice);
 }
 
 /// False for a disk that has only moved to another server, or has replayed a late write log.
@@ -36,25 +36,52 @@ bool may_have_lost_records(const BlockStore& store) {
          (mark->second != kMissingRingCause || !store.get_log_statistics().missing_hosts.empty());
 }
 
-/// An offline member can have later versions, which would replace the accepted ones at its return.
-/// ErrorCode::retry, because the map can lag behind a return.
-Task<Result<void>> check_members_present(ShardState& shard, const HostedDisk& disk) {
-  if (!may_have_lost_records(*disk.store)) co_return {};
-  std::set<DiskId> members;
+/// Returns the other members of the unverified extents, after a lookup of their presence.
+Task<DiskList> look_up_other_members(ShardState& shard, const HostedDisk& disk) {
+  std::set<DiskId> ids;
   for (const ExtentId extent : disk.unverified_extents) {
     for (const DiskId member : disk.replicas.at(extent)->entry.get_members()) {
-      if (member != disk.id) members.insert(member);
+      if (member != disk.id) ids.insert(member);
     }
   }
-  co_await shard.directory.refresh_locations(DiskList(members.begin(), members.end()));
+  DiskList members(ids.begin(), ids.end());
+  co_await shard.directory.refresh_locations(members);
+  co_return members;
+}
+
+/// A member that synchronizes with the accepted blocks gives up its missing rings.
+Task<Result<void>> check_member_logs(ShardState& shard, DiskId accepted_disk, DiskList members) {
+  co_return co_await run_concurrently(
+      members.size(), kSalvagedExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
+        const DiskId member = members[index];
+        if (shard.directory.get_presence(member, Revision::none) != DiskPresence::online)
+          co_return {};
+        const auto state = co_await shard.directory.call(GetLogStateRequest{{.disk = member}});
+        if (!state) {
+          co_return make_error(ErrorCode::retry,
+                               "cannot tell whether {}, which shares extents with {}, has replayed "
+                               "its write log: {}",
+                               member, accepted_disk, state.error().message);
+        }
+        if (!state->has_missing_ring) co_return {};
+        co_return make_error(ErrorCode::conflict, "{} shares extents with {}, which {}",
+                             accepted_disk, member, kMissingLogAdvice);
+      });
+}
+
+/// An offline member can have later versions, which would replace the accepted ones at its return.
+/// ErrorCode::retry, because the map can lag behind a return.
+Result<void> check_members_present(const ShardState& shard, const HostedDisk& disk,
+                                   const DiskList& members) {
+  if (!may_have_lost_records(*disk.store)) return {};
   for (const DiskId member : members) {
     if (shard.directory.get_presence(member, Revision::none) != DiskPresence::offline) continue;
-    co_return make_error(ErrorCode::retry,
-                         "{} is absent, and can have later versions than {}. Start its server, or "
-                         "run `evac disk fail` if the drive is destroyed",
-                         member, disk.id);
+    return make_error(ErrorCode::retry,
+                      "{} is absent, and can have later versions than {}. Start its server, or "
+                      "run `evac disk fail` if the drive is destroyed",
+                      member, disk.id);
   }
-  co_return {};
+  return {};
 }
 
 /// Lists the unverified replicas that a snapshot can still read.
@@ -120,7 +147,9 @@ Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk, b
   }
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
   EVAC_CO_TRY(co_await synchronize_doubtful_extents(shard, disk));
-  EVAC_CO_TRY(co_await check_members_present(shard, disk));
+  const DiskList members = co_await look_up_other_members(shard, disk);
+  EVAC_CO_TRY(check_members_present(shard, disk, members));
+  if (!is_forced) EVAC_CO_TRY(co_await check_member_logs(shard, disk.id, members));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
   EVAC_CO_TRY(co_await record_snapshot_losses(shard, disk));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
