@@ -11,4 +11,9 @@ namespace evac {
 Task<bool> recheck_absent_disk(ServerContext& context, DiskSpecification specification,
                                std::vector<DiskRecord> records);
 
+/// Completes when the path of `specification` holds a closed disk whose ring another disk has yet
+/// to replay. `records` can change meanwhile. Precondition: the server has a write log.
+Task<void> wait_for_missing_host(ServerContext& context, DiskSpecification specification,
+                                 const std::vector<DiskRecord>& records);
+
 }  // namespace evac

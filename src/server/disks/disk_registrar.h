@@ -31,6 +31,8 @@ class DiskRegistrar {
   std::vector<DiskSpecification> list_own_disks() const;
   /// Tries to attach a disk until it is served or known to be absent.
   Task<void> run_attachment(DiskSpecification specification);
+  /// Repeats run_attachment whenever a missing host of the write log returns to the path.
+  Task<void> run_path(DiskSpecification specification);
   Task<void> log_stalled_opening(std::string path);
   Task<Result<DiskId>> attach_disk(DiskSpecification specification, bool is_added);
   /// Has the disk of `record` marked as failed once every path has been read without finding it.
