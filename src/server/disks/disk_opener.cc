@@ -60,10 +60,16 @@ const DiskRecord* DiskOpener::find_record(Uuid uuid) const {
 Task<Result<void>> DiskOpener::load_records() {
   records_ = EVAC_CO_TRY(
       co_await call_until_answered(shard_.controllers, GetClusterRequest{options_.server}));
+  if (context_.write_log == nullptr) co_return {};
   // A removed disk never opens again, so no ring needs to keep its frames.
   for (const DiskRecord& record : records_.removed_disks) {
-    if (context_.write_log != nullptr) context_.write_log->set_streams(record.uuid, {});
+    context_.write_log->set_streams(record.uuid, {});
   }
+  std::vector<Uuid> logging_disks;
+  for (const DiskRecord& record : records_.disks) {
+    if (record.can_log_writes()) logging_disks.push_back(record.uuid);
+  }
+  context_.write_log->add_disks(logging_disks);
   co_return {};
 }
 
@@ -185,8 +191,12 @@ Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::survey_path(
   if (disk && disk->superblock) {
     const store::Superblock& superblock = *disk->superblock;
     uuid = superblock.uuid;
-    // Of two copies of a disk, the one at the recorded path is the original.
     const DiskRecord* record = find_record(*uuid);
+    // The map can be lost, or record the disk at another server.
+    if (record == nullptr && context_.write_log != nullptr && !superblock.is_log_device()) {
+      context_.write_log->add_disks({*uuid});
+    }
+    // Of two copies of a disk, the one at the recorded path is the original.
     if (record != nullptr && record->path == path) context_.survey.claim_disk(*uuid, path);
     if (!shard_.view.get_cluster().has_id(superblock.cluster_id)) {
       foreign_disks_[path] = {superblock.cluster_id, superblock.extent_blocks};

@@ -26,15 +26,21 @@ void run_clean_stop(WriteLog& write_log) {
   while (::sem_wait(&stop_request) != 0) {
   }
   write_log.request_stop();
-  const auto deadline = std::chrono::steady_clock::now() + kCleanStopTimeout;
-  while (write_log.has_bindings() && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kBindingPollInterval);
+  const auto start_time = std::chrono::steady_clock::now();
+  auto progress_time = start_time;
+  for (uint64_t previous_count = write_log.get_destaged_block_count(); write_log.has_bindings();
+       std::this_thread::sleep_for(kBindingPollInterval)) {
+    const auto now = std::chrono::steady_clock::now();
+    const uint64_t block_count = write_log.get_destaged_block_count();
+    if (std::exchange(previous_count, block_count) != block_count) progress_time = now;
+    if (now - progress_time >= kCleanStopTimeout || now - start_time >= kMaximumCleanStopTime)
+      break;
   }
-  if (write_log.has_bindings()) {
-    log_message(LogLevel::warning,
-                "stopping although a disk still needs the write log; keep the server's disks and "
-                "flash devices together: timeout={}s",
-                to_seconds(kCleanStopTimeout));
+  if (const Result<void> unbound = write_log.check_disks_unbound(); !unbound) {
+    exit_with_error(
+        fmt::format("stopping although it is possible that a disk still needs the write log ({}); "
+                    "keep the server's disks and flash devices together",
+                    unbound.error().message));
   }
   write_final_text("");
   ::kill(::getpid(), stop_signal_number);

@@ -17,7 +17,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kKilledExitTimeout = 60s;
 constexpr std::chrono::milliseconds kPendingSignalTimeout = 5s;
-constexpr Duration kCleanExitTimeout = kCleanStopTimeout + 2s;
+constexpr Duration kCleanExitTimeout = kMaximumCleanStopTime + 2s;
 constexpr size_t kLogTailLineCount = 12;
 constexpr std::streamoff kLogTailSize = 16 * kKiB;
 
