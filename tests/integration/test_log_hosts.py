@@ -74,14 +74,14 @@ def test_running_host_is_not_removed_while_it_has_frames_of_an_absent_disk(
     cluster = start_cluster(**options | THREE_SERVERS | {"disks_per_server": 1,
                                                          "disk_size": "128MiB"})
     cluster.run("settings", "set", "--rebalancing", "off")
-    servers, [disk, *_] = cluster.list_process_names("storage"), cluster.list_disks()
+    disk, other_disk, _ = cluster.list_disks()
     contents = bytearray(create_filled_volume(cluster, "volume", MIB))
     host_ids = [device["id"] for device in list_flash_devices(cluster, disk["server"])] or [
         cluster.run("disk", "add", "--server", disk["server"], "--size", "256MiB").stdout.strip()
         for _ in range(2)]
     overwrite_until_logged(cluster, cluster.connect("volume"), contents, 8, [disk["server"]])
     # With one other server stopped, no repair replaces the absent disk.
-    cluster.kill_processes(*servers[:2])
+    cluster.kill_processes(disk["server"], other_disk["server"])
     detach_device(disk)
     cluster.start_process(disk["server"])
     cluster.run("disk", "drain", *host_ids)

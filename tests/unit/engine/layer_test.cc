@@ -375,6 +375,8 @@ TEST(LayeredFrameTest, ReclamationIncludesARecordThatADestagingHasNotCommitted) 
   server.restart();
   BlockStore& store = *server.disks[0].store;
   ASSERT_TRUE(server.write(0, make_layered_block(0, 0, 1)));
+  // The first write outside the base layer is direct, because it changes the superblock.
+  ASSERT_TRUE(server.write(0, make_layered_block(1, 1, 1)));
   server.bind_disk(0);
   // Without a layer table, the destaging keeps the version of layer 0.
   ASSERT_TRUE(server.write(0, make_layered_block(0, 1, 2)));

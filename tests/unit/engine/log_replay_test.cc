@@ -176,13 +176,16 @@ TEST(FullDiskReplayTest, StoresOverwritesOnceItKnowsTheLayers) {
   server.options.destaging_interval = 1h;
   server.restart();
   const std::unique_ptr<BlockStore>& store = server.disks[0].store;
+  // The first write outside the base layer is direct, because it changes the superblock.
+  Block first_block = make_data_block(32, 1);
+  first_block.layer = Layer{1};
+  ASSERT_TRUE(server.write(0, first_block));
   server.bind_disk(0);
   for (uint32_t number = 0; server.runtime.run(
            store->write_block(make_extent(number / 32), make_data_block(number % 32, 100),
                               IoPriority::repair, SpaceClass::repair));
        ++number) {
   }
-  server.bind_disk(0);
   const auto table = std::make_shared<LayerTable>();
   table->set_layers(make_extent(0).volume, {.head = Layer{1}});
   store->set_layer_table(table);
