@@ -86,8 +86,9 @@ def test_running_host_is_not_removed_while_it_has_frames_of_an_absent_disk(
     cluster.start_process(disk["server"])
     cluster.run("disk", "drain", *host_ids)
     for host_id in host_ids:
-        wait_until(lambda name=host_id: cluster.run_json("disk", "show", name)["state"] == "drained",
-                   f"the drain of {host_id}")
+        wait_until(
+            lambda name=host_id: cluster.run_json("disk", "show", name)["state"] == "drained",
+            f"the drain of {host_id}")
     assert cluster.run_json("disk", "list", "--safe-to-pull") == []
     result = cluster.run("flash" if has_flash else "disk", "remove", *host_ids, expected_status=1)
     assert f"can hold acknowledged writes of {disk['id']}," in result.stderr

@@ -31,9 +31,11 @@ bool LogDependents::can_be_bound(const FleetDisk& disk, const FleetDisk& host) c
     return false;
   }
   const bool is_same_server = disk.server_number == host.server_number;
-  const bool is_host_open = fleet_.is_available(host) && host.report.disk == host.record.id;
+  const bool has_report = host.report.disk == host.record.id;
+  const bool is_host_open = has_report && fleet_.is_available(host);
   const LogReport& ring = host.report.log;
-  if (is_host_open && ring.ring_bytes == 0) return false;
+  // Only an opening creates a ring, and its registration resets the report.
+  if (has_report && ring.ring_bytes == 0) return false;
   if (is_host_open && ring.bound_disk_tags) {
     // The ring can have come from another server, with the frames of disks that it never sees.
     return std::ranges::count(*ring.bound_disk_tags, get_disk_tag(disk.record.uuid)) > 0 &&

@@ -89,6 +89,15 @@ TEST_P(LogDependentsTest, RemovalWaitsForRunningDiskToUnbind) {
   EXPECT_EQ(get_removal_error(), ErrorCode::retry);
 }
 
+TEST_P(LogDependentsTest, FailedDiskThatHasReportedNoRingIsNotNeeded) {
+  set_presence(1, DiskPresence::offline);
+  set_presence(4, DiskPresence::failed);
+  get_disk(4).report.log = {};
+  EXPECT_EQ(get_removal_error(), std::nullopt);
+  get_disk(4).report = {};
+  EXPECT_EQ(get_removal_error(), ErrorCode::conflict);
+}
+
 TEST_P(LogDependentsTest, DiskWithoutCopiesNeedsNoRing) {
   add_disk(1, 1);
   set_presence(5, DiskPresence::failed);
