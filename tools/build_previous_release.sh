@@ -1,19 +1,24 @@
 #!/usr/bin/env bash
-# Builds release 0.3 from the git history as build-previous/evac, from which the upgrade tests start.
+# Builds releases 0.3 and 0.4 from the git history in build-previous, for the upgrade tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-commit=b08da44
-[[ ! -e build-previous/$commit ]] || exit 0
-rm -rf build-previous
-mkdir -p build-previous/source
-git archive "$commit" | tar -x -C build-previous/source
-cd build-previous/source
-# The tests need no speed, and relative paths let another checkout use the compiler cache.
-sed -i 's/-O2 -gline-tables-only/-O0/; s/-ffile-prefix-map=[^)]*//' cmake/compiler.cmake
-cmake --preset release --log-level=WARNING
-CCACHE_BASEDIR=$PWD cmake --build build --parallel "$(nproc)" --target evac
-cd ..
-mv source/build/bin/evac evac
-rm -rf source
-touch "$commit"
+# Arguments: commit, name of the program.
+build_release() (
+  [[ ! -e build-previous/$1 ]] || exit 0
+  rm -rf build-previous/source
+  mkdir -p build-previous/source
+  git archive "$1" | tar -x -C build-previous/source
+  cd build-previous/source
+  # The tests need no speed, and relative paths let another checkout use the compiler cache.
+  sed -i 's/[^"]* -gline-tables-only/-O0/; s/-ffile-prefix-map=[^)]*//' cmake/compiler.cmake
+  cmake --preset release --log-level=WARNING
+  CCACHE_BASEDIR=$PWD cmake --build build --parallel "$(nproc)" --target evac
+  cd ..
+  mv source/build/bin/evac "$2"
+  rm -rf source
+  touch "$1"
+)
+
+build_release b08da44 evac
+build_release 5fb9a57c evac-0.4

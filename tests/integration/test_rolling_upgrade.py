@@ -1,13 +1,21 @@
 """The runbook's rolling upgrade, under recorded load and during drains."""
 
+import pytest
+
 from background import drain_continuously, require_two_copies
+from harness.cluster import MIB
+from harness.programs import EVAC_BINARY
 from recorded_load import record_load
-from upgrade_steps import restart_process
-from volume_data import assert_three_copies
+from snapshot_data import change_volume, connect_snapshot, get_error
+from upgrade_steps import FORMAT_4_BINARY, restart_process, use_previous_release
+from volume_data import assert_contents, assert_three_copies, create_filled_volume
+from write_logs import FLASH_OPTIONS, HARD_DISK_OPTIONS, overwrite_until_logged
 
 
-def test_clients_see_no_error_and_two_copies_remain(start_cluster):
-    cluster = start_cluster(tls=True, servers=4, racks=4)
+@pytest.mark.parametrize("binary", [EVAC_BINARY, FORMAT_4_BINARY], ids=["same", "0.4"])
+def test_clients_see_no_error_and_two_copies_remain(start_cluster, binary):
+    with use_previous_release(binary):
+        cluster = start_cluster(tls=True, servers=4, racks=4)
     with record_load(cluster) as load, require_two_copies(cluster), drain_continuously(cluster):
         for role in ("etcd", "controller", "storage"):
             for name in cluster.list_process_names(role):
@@ -18,6 +26,32 @@ def test_clients_see_no_error_and_two_copies_remain(start_cluster):
             restart_process(cluster, name)
         load.start_clients()
         load.wait_for_progress()
+    assert_three_copies(cluster)
+
+
+@pytest.mark.parametrize("options", [HARD_DISK_OPTIONS, FLASH_OPTIONS], ids=["rings", "flash"])
+def test_crashed_cluster_of_0_4_opens_with_snapshots_and_unreplayed_logs(start_cluster, options):
+    with use_previous_release(FORMAT_4_BINARY):
+        # TLS also encrypts the map.
+        cluster = start_cluster(tls=True, **options)
+        snapshots = {"first": create_filled_volume(cluster, "scans", 2 * MIB)}
+        cluster.run("snapshot", "create", "scans/first", "--lock", "1d")
+        snapshots["second"] = change_volume(cluster, "scans", snapshots["first"], [1, 20], (2, 21))
+        cluster.run("snapshot", "create", "scans/second")
+        contents = bytearray(snapshots["second"])
+        handle = cluster.connect("scans")
+        disk_ids = cluster.locate_block("scans", 0)["disks"]
+        cluster.run("disk", "drain", disk_ids[0])
+        servers = [cluster.get_disk(disk_id)["server"] for disk_id in disk_ids[1:]]
+        overwrite_until_logged(cluster, handle, contents, 16, servers)
+        cluster.kill_processes(*cluster.list_process_names("storage"))
+        cluster.kill_processes(*set(cluster.list_process_names()) - cluster.stopped_names)
+    cluster.start_all()
+    assert_contents(cluster.connect("scans"), contents)
+    for name, expected in snapshots.items():
+        assert_contents(connect_snapshot(cluster, f"scans/{name}"), expected)
+    assert "is locked" in get_error(cluster, "snapshot", "delete", "scans/first")
+    cluster.wait_for_disk_state(disk_ids[0], "drained")
     assert_three_copies(cluster)
 
 

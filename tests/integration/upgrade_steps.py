@@ -1,6 +1,6 @@
 """The steps of docs/operations/upgrading.md.
 
-tools/build_previous_release.sh builds release 0.3. EVAC_PREVIOUS_BINARY replaces that program.
+tools/build_previous_release.sh builds releases 0.3 and 0.4. EVAC_PREVIOUS_BINARY replaces 0.3.
 """
 
 import contextlib
@@ -18,14 +18,15 @@ from harness.polling import wait_until
 
 PREVIOUS_BINARY = Path(os.environ.get(
     "EVAC_PREVIOUS_BINARY", programs.REPOSITORY_ROOT / "build-previous/evac")).resolve()
+FORMAT_4_BINARY = (programs.REPOSITORY_ROOT / "build-previous/evac-0.4").resolve()
 
 
 @contextlib.contextmanager
-def use_previous_release() -> Iterator[None]:
-    """Commands, and the processes that they start, run PREVIOUS_BINARY."""
-    if not PREVIOUS_BINARY.exists():
+def use_previous_release(binary: Path = PREVIOUS_BINARY) -> Iterator[None]:
+    """Commands, and the processes that they start, run `binary`."""
+    if not binary.exists():
         pytest.skip("run tools/build_previous_release.sh")
-    with mock.patch.object(programs, "EVAC_BINARY", PREVIOUS_BINARY):
+    with mock.patch.object(programs, "EVAC_BINARY", binary):
         yield
 
 
