@@ -5,7 +5,7 @@
 #   unit         the C++ unit tests and the deterministic simulation
 #   spec         the Spin model of the protocol
 #   smoke        black-box tests of the main paths, with real processes
-#   integration  all black-box tests and known_bugs; PYTEST_ADDOPTS passes options to pytest
+#   integration  all black-box tests and the quick known_bugs; PYTEST_ADDOPTS has pytest's options
 #   known_bugs   a script for each open bug, which is expected to fail
 #   tidy         clang-tidy
 #   standalone   each source file compiles alone, without a warning
@@ -70,7 +70,7 @@ step_integration() {
 }
 step_known_bugs() {
   ./build.sh release evac_library
-  run_pytest -rfEsxX tests/known_bugs
+  EVAC_ALL_KNOWN_BUGS=1 run_pytest -rfEsxX tests/known_bugs
 }
 step_asan() { UBSAN_OPTIONS=print_stacktrace=1 run_sanitizer asan simulation_seeds; }
 # The simulation has one thread.

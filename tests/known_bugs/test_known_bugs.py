@@ -1,11 +1,14 @@
 """Runs the scripts of open_bugs.txt, which must fail, and of fixed_bugs.txt, which must pass.
 
+With EVAC_ALL_KNOWN_BUGS=1 it also runs those of open_bugs_outside_ci.txt, which may pass.
+
 A script starts its own cluster and prints one result line last. It exits with 0 if the product is
 right, 1 if the bug shows, and 2 if its set-up failed. With `--control` it omits the trigger.
 """
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,8 +22,7 @@ DIRECTORY = Path(__file__).parent
 SCRIPT_TIMEOUT = 400
 # The namespace of process ids ends whatever a script leaves running.
 NAMESPACE_COMMAND = ["unshare", "--net", "--pid", "--fork", "--mount-proc"]
-# These bugs need a race, so their scripts can also pass.
-INTERMITTENT_BUGS = {"journal-5", "tenants-5"}
+REQUIRED_PROGRAMS = {"libvirt_guest_has_no_keepalive.py": "virsh"}
 
 
 def read_bugs(file_name):
@@ -48,20 +50,25 @@ def run_script(command, output):
     return process.returncode
 
 
-def expect_failure(bug):
-    return pytest.param(bug, marks=pytest.mark.xfail(
-        raises=BugShown, strict=bug[0] not in INTERMITTENT_BUGS, reason="a known issue"))
+def expect_failures(bugs, is_strict):
+    mark = pytest.mark.xfail(raises=BugShown, strict=is_strict, reason="a known issue")
+    return [pytest.param(bug, marks=mark) for bug in bugs]
 
 
 OPEN_BUGS = read_bugs("open_bugs.txt")
+OPEN_BUGS_OUTSIDE_CI = read_bugs("open_bugs_outside_ci.txt")
+SELECTED_BUGS = expect_failures(OPEN_BUGS, is_strict=True) + read_bugs("fixed_bugs.txt")
+if os.environ.get("EVAC_ALL_KNOWN_BUGS") == "1":
+    SELECTED_BUGS += expect_failures(OPEN_BUGS_OUTSIDE_CI, is_strict=False)
 
 
-@pytest.mark.parametrize("bug", [*map(expect_failure, OPEN_BUGS), *read_bugs("fixed_bugs.txt")],
-                         ids=" ".join)
+@pytest.mark.parametrize("bug", SELECTED_BUGS, ids=" ".join)
 def test_bug_is_fixed(bug, tmp_path):
     if subprocess.run([*NAMESPACE_COMMAND, "true"], capture_output=True).returncode != 0:
         pytest.skip("this user cannot create namespaces")
     _, script, *arguments = bug
+    if (program := REQUIRED_PROGRAMS.get(script)) and not shutil.which(program):
+        pytest.skip(f"{program=} is not installed")
     log_path = tmp_path / "script.log"
     with log_path.open("w") as output:
         status = run_script([sys.executable, DIRECTORY / "scripts" / script, *arguments], output)
@@ -76,4 +83,4 @@ def test_bug_is_fixed(bug, tmp_path):
 def test_known_issues_link_the_script_of_each_open_bug():
     known_issues = (REPOSITORY_ROOT / "docs/known-issues.md").read_text()
     linked_scripts = set(re.findall(r"known_bugs/scripts/(\w+\.py)", known_issues))
-    assert linked_scripts == {bug[1] for bug in OPEN_BUGS}
+    assert linked_scripts == {bug[1] for bug in OPEN_BUGS + OPEN_BUGS_OUTSIDE_CI}

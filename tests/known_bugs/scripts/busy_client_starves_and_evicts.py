@@ -11,7 +11,9 @@ import subprocess
 import sys
 import time
 
-from tls_cluster import Cluster, IS_CONTROL, log_message, run_test
+from cluster_harness import log_message
+from fault_cluster import IS_CONTROL, run_case
+from tls_cluster import Cluster
 
 
 def check_load():
@@ -19,7 +21,7 @@ def check_load():
         servers=8, disk_size="512MiB", extent_size="16MiB", threads=1, gateways=1, disk_model="hdd"
     ) as cluster:
         cluster.run_command("settings", "set", "--rebalancing", "off")
-        cluster.issue_certificate("client", "hospital", "scans")
+        cluster.issue_certificate("client", "hospital", "--volume", "scans")
         cluster.run_command("volume", "create", "scans", "--size", "64MiB")
         command = cluster.make_command(
             "bench",
@@ -53,4 +55,4 @@ def check_load():
     )
 
 
-run_test(check_load)
+run_case(check_load)

@@ -21,6 +21,7 @@ import time
 import traceback
 from pathlib import Path
 
+import local_cluster
 
 EVAC_BINARY = Path(os.environ.get("EVAC_BINARY", "build/bin/evac")).resolve()
 BLOCK_SIZE = 65536
@@ -153,6 +154,22 @@ class Cluster:
     def get_disk_ids(self, **fields):
         return [disk["id"] for disk in self.get_disks(**fields)]
 
+    def get_fill_level(self, disk_id):
+        disk = self.get_disk(disk_id)
+        return disk["used_bytes"] / disk["capacity_bytes"]
+
+    def is_drained(self, *disk_ids):
+        return set(disk_ids) <= set(self.get_disk_ids(state="drained"))
+
+    def add_disk(self, server, *options):
+        return self.get_json("disk", "add", "--server", server, *options)["id"]
+
+    def locate_block(self, name, block_index):
+        return self.get_json("volume", "locate", name, "--block", block_index)
+
+    def connect_nbd(self, name, gateway=0):
+        return local_cluster.Cluster(self.directory).connect(name, gateway)
+
     def get_extents(self, volume_name):
         return self.get_json("volume", "extents", volume_name)
 
@@ -212,6 +229,10 @@ class Connection:
         require_condition(
             status == 0, f"volume={name} opens: {self.library.evac_get_error_message()}"
         )
+
+    def close_connection(self):
+        self.library.evac_close_volume(self.handle)
+        self.library.evac_close_client(self.client)
 
 
 def make_block(block_index, version):
