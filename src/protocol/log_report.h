@@ -14,6 +14,8 @@ inline uint32_t get_disk_tag(Uuid disk) { return static_cast<uint32_t>(disk.low)
 /// A disk's part in the write log of its server; see docs/design/write-log.md. The totals start
 /// when the disk is opened.
 struct LogReport {
+  static constexpr size_t kPositionalFieldCount = 11;
+
   /// The disk's ring accepts frames.
   bool is_ring_active = false;
   /// The ring is being read or formatted, or is lost and awaits the replay of its disks.
