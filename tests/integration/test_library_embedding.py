@@ -187,3 +187,27 @@ assert write_bytes(0, image) != 0 and b"is outside volume" in library.evac_get_e
 assert library.evac_read(volume, ctypes.c_uint64(512), image, ctypes.c_size_t(len(data))) == 0
 assert image[:len(data)] == data
 """)
+
+
+def test_submitted_writes_share_a_bounded_memory(tmp_path, flags):
+    with open_cluster(tmp_path, disks_per_server=1, disk_size="256MiB") as cluster:
+        run_script(cluster.directory, flags, """
+import time
+def get_peak_size():
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+assert (open_client(), create_volume(b"scans", 16 << 20), open_volume(b"scans")) == (0, 0, 0)
+data, statuses, first_peak_size = os.urandom(16 << 20), [], get_peak_size()
+completion_type = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int, ctypes.c_char_p)
+completion = completion_type(lambda context, status, message: statuses.append(status))
+length = ctypes.c_size_t(len(data))
+for _ in range(64):
+    library.evac_submit_write(volume, ctypes.c_uint64(0), data, length, completion, None)
+while len(statuses) < 64:
+    if sys.argv[3] == "1":
+        library.evac_poll(client, ctypes.c_uint64(10**8), ctypes.byref(ctypes.c_size_t()))
+    else:
+        time.sleep(0.1)
+assert statuses == [0] * 64 and get_peak_size() - first_peak_size < 640 << 20, get_peak_size()
+image = ctypes.create_string_buffer(len(data))
+assert library.evac_read(volume, ctypes.c_uint64(0), image, length) == 0 and image.raw == data
+""")

@@ -1,6 +1,7 @@
 // A request of the library has one deadline.
 
 #include "client/attempt_limiter.h"
+#include "client/volume_handle.h"
 #include "simulation/scripted_gateways.h"
 
 namespace evac::simulation::request_deadline_test {
@@ -86,6 +87,27 @@ TEST_F(RequestDeadlineTest, QueuesAndLargeRequestsThatAdvanceDoNotTimeOut) {
     expect_longer_than_timeout();
     EVAC_CO_TRY(co_await write_each_block(volume));
     expect_longer_than_timeout();
+    co_return {};
+  });
+}
+
+TEST_F(RequestDeadlineTest, WritesThatWaitForMemoryTimeOutOnlyIfTheQueueStops) {
+  constexpr size_t kWriteCount = VolumeHandle::kMaximumCopiedBytes / kVolumeSize + 2;
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    auto& handle = dynamic_cast<VolumeHandle&>(*volume);
+    const std::vector source(kVolumeSize, std::byte{1});
+    fabric.limit_bandwidth("client", kReplicaCount * 64 * kMiB);
+    EVAC_CO_TRY(co_await run_concurrently(kWriteCount, kWriteCount,
+                                          [&](size_t) { return handle.write_copy(0, source); }));
+    for (const Machine& server : cluster.get_servers())
+      fabric.block_link(server.get_host(), "client");
+    const TimePoint start_time = get_now();
+    EVAC_CO_TRY(
+        co_await run_concurrently(kWriteCount, kWriteCount, [&](size_t) -> Task<Result<void>> {
+          EXPECT_FALSE(co_await handle.write_copy(0, source));
+          co_return {};
+        }));
+    EXPECT_LE(get_now() - start_time, kIoTimeout * 11 / 10);
     co_return {};
   });
 }
