@@ -1,6 +1,7 @@
 #include "map/snapshot_creation.h"
 
 #include "map/names.h"
+#include "map/snapshots.h"
 
 namespace evac {
 namespace {
@@ -100,7 +101,9 @@ Result<void> check_snapshot_admission(const VolumeRecord& volume, const std::str
                       name);
   }
   const size_t maximum_count = kMaximumBoundaryCount + (is_reserved ? kReservedSnapshotCount : 0);
-  if (volume.snapshots.records.size() < maximum_count) return {};
+  if (volume.snapshots.records.size() < maximum_count) {
+    return is_reserved ? Result<void>() : check_record_size(volume);
+  }
   return make_error(ErrorCode::invalid_argument,
                     "volume '{}' has the maximum of {} snapshots; delete one first", volume.name,
                     maximum_count);

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "map/map_store.h"
 #include "map/names.h"
 
 namespace evac {
@@ -23,6 +24,18 @@ bool is_ready_snapshot(const VolumeRecord& volume, const SnapshotRecord& snapsho
 }
 
 }  // namespace
+
+Result<void> check_record_size(const VolumeRecord& volume) {
+  // A group changes in one transaction. The reserve is for locks, owners, fences and losses.
+  static_assert(kMaximumGroupVolumeCount * (kMaximumVolumeRecordSize + 48 * kKiB) <=
+                Transaction::kMaximumBytes);
+  const size_t size = encode_value(volume).size();
+  if (size <= kMaximumVolumeRecordSize) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the record of volume '{}' needs size={}, above the limit of {} bytes; release "
+                    "holds or delete snapshots",
+                    volume.name, size, kMaximumVolumeRecordSize);
+}
 
 SnapshotPath parse_snapshot_path(std::string_view text) {
   const size_t separator = text.find('/');
@@ -232,7 +245,7 @@ Result<void> hold_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& h
                       volume.name, snapshot.name, kMaximumHoldCount);
   }
   find_mutable_snapshot(volume, uuid)->holds.push_back(hold);
-  return {};
+  return check_record_size(volume);
 }
 
 void release_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold) {

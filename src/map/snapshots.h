@@ -7,6 +7,12 @@
 /// Finds, protects and deletes the snapshots of one volume's record.
 namespace evac {
 
+/// No snapshot or hold is added beyond this size of a volume's encoded record.
+inline constexpr size_t kMaximumVolumeRecordSize = 192 * kKiB;
+
+/// Fails if `volume` exceeds kMaximumVolumeRecordSize.
+Result<void> check_record_size(const VolumeRecord& volume);
+
 /// Has the form `VOLUME[/SNAPSHOT]`.
 struct SnapshotPath {
   std::string volume_name;

@@ -18,14 +18,16 @@ class GroupCommitter::Group {
   /// A larger group would often discard the transaction that a builder has just computed.
   bool is_half_full() const {
     return 2 * std::max(merged_.conditions.size(), merged_.changes.size()) >
-           Transaction::kMaximumSize;
+               Transaction::kMaximumSize ||
+           2 * merged_.count_bytes() > Transaction::kBatchBytes;
   }
 
   bool has_capacity_for(const Transaction& transaction) const {
     return merged_.changes.empty() ||
-           std::max(merged_.conditions.size() + transaction.conditions.size(),
-                    merged_.changes.size() + transaction.changes.size()) <=
-               Transaction::kMaximumSize;
+           (std::max(merged_.conditions.size() + transaction.conditions.size(),
+                     merged_.changes.size() + transaction.changes.size()) <=
+                Transaction::kMaximumSize &&
+            merged_.count_bytes() + transaction.count_bytes() <= Transaction::kBatchBytes);
   }
 
   bool is_independent_of(const Transaction& transaction) const {

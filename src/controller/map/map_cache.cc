@@ -248,6 +248,12 @@ Task<Result<Revision>> MapCache::commit(Transaction transaction) {
 Task<Result<Revision>> MapCache::commit_unchecked(Transaction transaction) {
   EVAC_CO_TRY(check_upgraded());
   if (is_rolled_back()) co_return make_error(ErrorCode::retry, "{}", rollback_cause_);
+  if (transaction.count_bytes() > Transaction::kMaximumBytes) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "the change of the map has size={}, above the limit of {} bytes; change "
+                         "the volumes one at a time, or delete snapshots",
+                         transaction.count_bytes(), Transaction::kMaximumBytes);
+  }
   const std::vector<Transaction::Condition> conditions = transaction.conditions;
   const auto independent_conditions = std::span(conditions).first(transaction.independent_count);
   const auto has_key_changed = [&](const Transaction::Condition& condition) {

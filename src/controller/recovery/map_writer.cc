@@ -21,6 +21,22 @@ std::string make_backup_key(size_t offset) {
   return fmt::format("{}{:02x}", kBackupPrefix, offset / kBackupPartSize);
 }
 
+/// Divides `changes` into consecutive parts that each fit one transaction.
+std::vector<std::span<const KeyValue>> divide_changes(std::span<const KeyValue> changes) {
+  std::vector<std::span<const KeyValue>> parts;
+  while (!changes.empty()) {
+    size_t count = 1;
+    for (size_t byte_count = changes[0].count_bytes();
+         count < std::min(changes.size(), kChangesPerTransaction); ++count) {
+      byte_count += changes[count].count_bytes();
+      if (byte_count > Transaction::kBatchBytes) break;
+    }
+    parts.push_back(changes.first(count));
+    changes = changes.subspan(count);
+  }
+  return parts;
+}
+
 Result<void> convert_conflict(const Result<Revision>& revision) {
   if (revision) return {};
   if (revision.error().code != ErrorCode::conflict) return std::unexpected(revision.error());
@@ -75,13 +91,12 @@ Task<Result<void>> commit_rebuild(MapCache& cache, MapPlan plan, Revision cluste
     co_return convert_conflict(revision);
   };
   const auto commit_changes = [&](std::span<const KeyValue> changes, size_t concurrency) {
-    return run_concurrently(
-        divide_rounding_up(changes.size(), kChangesPerTransaction), concurrency,
-        [&, changes](size_t index) -> Task<Result<void>> {
-          const auto rest = changes.subspan(index * kChangesPerTransaction);
-          co_return convert_conflict(co_await cache.commit_unchecked(
-              make_transaction(rest.first(std::min(rest.size(), kChangesPerTransaction)))));
-        });
+    const std::vector parts = divide_changes(changes);
+    return run_concurrently(parts.size(), concurrency,
+                            [&, parts](size_t index) -> Task<Result<void>> {
+                              co_return convert_conflict(
+                                  co_await cache.commit_unchecked(make_transaction(parts[index])));
+                            });
   };
 
   EVAC_CO_TRY(co_await renew_lock());

@@ -13,7 +13,10 @@ constexpr uint64_t kGrpcOutOfRange = 11;
 
 ErrorCode get_error_code(const Json& body) {
   const uint64_t code = get_integer(body, "code");
-  if (code == kGrpcInvalidArgument) return ErrorCode::invalid_argument;
+  // gRPC reports an oversized request with the code of an overload, but no retry can succeed.
+  if (code == kGrpcInvalidArgument || get_text(body, "message").contains("larger than max")) {
+    return ErrorCode::invalid_argument;
+  }
   return code == kGrpcOutOfRange ? ErrorCode::not_found : ErrorCode::unavailable;
 }
 

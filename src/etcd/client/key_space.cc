@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "map/map_keys.h"
+#include "map/snapshots.h"
+#include "net/http/http.h"
+
 namespace evac {
 
 Result<std::optional<KeyValue>> decode_key_value(const Json& message) {
@@ -16,6 +20,18 @@ KeyRange get_map_range() {
   KeyRange range{std::string(kMapKeyPrefix), std::string(kMapKeyPrefix)};
   ++range.end.back();
   return range;
+}
+
+size_t get_page_key_count(const KeyRange& range) {
+  constexpr size_t kVolumesPerPage = 256;
+  constexpr size_t kBackupPartsPerPage = 32;
+  static_assert(2 * kVolumesPerPage * kMaximumVolumeRecordSize <= kMaximumHttpBodySize);
+  const auto overlaps_prefix = [&](std::string_view prefix) {
+    const std::string first_key = std::string(kMapKeyPrefix).append(prefix);
+    return range.end > first_key && range.start < first_key + '\xff';
+  };
+  if (overlaps_prefix(kBackupPrefix)) return kBackupPartsPerPage;
+  return overlaps_prefix(kVolumePrefix) ? kVolumesPerPage : 2048;
 }
 
 std::vector<KeyRange> divide_remainder(const KeyRange& range, std::string_view first_key,

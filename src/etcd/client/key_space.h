@@ -19,6 +19,10 @@ struct KeyRange {
 
 KeyRange get_map_range();
 
+/// Returns how many keys of `range` one request reads. etcd has no limit in bytes, so it is lower
+/// where values can be large.
+size_t get_page_key_count(const KeyRange& range);
+
 /// Returns consecutive ranges that cover the rest of `range` after a page from `first_key` to
 /// `last_key`, which exclude kMapKeyPrefix.
 ///

@@ -15,6 +15,7 @@
 
 #include "base/file_descriptor.h"
 #include "etcd/launcher/revocation_process.h"
+#include "map/map_store.h"
 #include "net/network.h"
 
 namespace evac {
@@ -112,7 +113,7 @@ std::vector<std::string> build_arguments(const EtcdMemberOptions& options, const
       "--snapshot-count=5000",
       // A transaction of Transaction::kMaximumSize changes also stores its commit id.
       "--max-txn-ops=256",
-      "--max-request-bytes=4194304",
+      fmt::format("--max-request-bytes={}", Transaction::kMaximumRequestBytes),
       // Without it, a member whose database has diverged raises no alarm.
       format_former_experimental_flag(options, "corrupt-check-time=5m"),
       "--logger=zap",

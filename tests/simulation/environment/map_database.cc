@@ -32,6 +32,7 @@ void check_transaction_limits(const Transaction& transaction) {
   for (size_t index = 0; index < transaction.independent_count; ++index) {
     EVAC_CHECK(transaction.conditions.at(index).key == transaction.changes.at(index).key);
   }
+  EVAC_CHECK(transaction.count_bytes() <= Transaction::kMaximumBytes);
   std::set<std::string_view> keys;
   for (const KeyValue& change : transaction.changes) EVAC_CHECK(keys.insert(change.key).second);
 }

@@ -2,8 +2,10 @@
 
 #include <csignal>
 
+#include "etcd/client/key_space.h"
 #include "etcd/client/threaded_map_store.h"
 #include "etcd_cluster.h"
+#include "map/map_keys.h"
 
 namespace evac::etcd_store_test {
 namespace {
@@ -135,6 +137,31 @@ class ThreadedEtcdStoreTest : public EtcdStoreTest {
     store = create_threaded_map_store([&] { return create_etcd_store(*network, addresses); });
   }
 };
+
+TEST_F(EtcdStoreTest, AcceptsTheLargestTransactionAndRefusesALargerOnePermanently) {
+  Transaction transaction;
+  while (transaction.changes.size() < Transaction::kMaximumSize) {
+    const std::string key = make_volume_key(VolumeId{transaction.changes.size()});
+    transaction.conditions.push_back({key});
+    transaction.changes.push_back(
+        {key,
+         std::string(Transaction::kMaximumBytes / Transaction::kMaximumSize - key.size(), 'x')});
+  }
+  EXPECT_TRUE(commit(transaction));
+  transaction.changes.front().value->append(Transaction::kMaximumBytes, 'x');
+  EXPECT_EQ(commit(transaction).error().code, ErrorCode::invalid_argument);
+}
+
+TEST(KeySpaceTest, PagesWithLargeValuesHaveFewKeys) {
+  const auto count_keys = [](std::string_view first_key, std::string_view last_key) {
+    return get_page_key_count({fmt::format("{}{}", kMapKeyPrefix, first_key),
+                               fmt::format("{}{}", kMapKeyPrefix, last_key)});
+  };
+  EXPECT_EQ(get_page_key_count(get_map_range()), 32);
+  EXPECT_EQ(count_keys("extents/", "totals/"), 2048);
+  EXPECT_EQ(count_keys("extents/", "volumes/1"), 256);
+  EXPECT_EQ(count_keys("volumes/1", "volumes/2"), 256);
+}
 
 TEST_F(ThreadedEtcdStoreTest, CommitsOnlyIfAllConditionsHold) {
   const std::string key("binary\0\xff", 8);

@@ -260,5 +260,22 @@ TEST_F(SnapshotRecordTest, RebuildDropsAPendingSnapshot) {
   EXPECT_FALSE(volume.snapshots.creation);
 }
 
+TEST_F(SnapshotRecordTest, HoldsAndSnapshotsEndAtTheSizeLimitOfTheRecord) {
+  Result<void> result;
+  for (size_t number = 0; result; ++number) {
+    ASSERT_LT(number, kMaximumBoundaryCount - 1);
+    const Uuid uuid = take_snapshot(fmt::format("{:064}", number));
+    for (size_t count = 0; count < 16 && result; ++count) {
+      result = hold_snapshot(volume, uuid, fmt::format("{:064}", count));
+    }
+  }
+  EXPECT_GT(encode_value(volume).size(), kMaximumVolumeRecordSize);
+  EXPECT_EQ(request("refused").error().message, result.error().message);
+  for (size_t count = 0; count < 16; ++count) {
+    release_snapshot(volume, volume.snapshots.records.front().uuid, fmt::format("{:064}", count));
+  }
+  EXPECT_TRUE(request("admitted"));
+}
+
 }  // namespace
 }  // namespace evac::snapshot_creation_test
