@@ -88,6 +88,7 @@ class Controller {
         revocation_service_(state_, *server_, options, status_service_.get_processes()),
         key_service_(state_, *server_, revocation_service_, options.state_directory, options.name),
         audit_service_(state_, *server_, std::move(audit_queues)) {
+    state_.record_page_bytes = options.record_page_bytes;
     add_transfer_methods(state_, *server_);
   }
   /// The handlers' tasks refer to the services, so they end first.

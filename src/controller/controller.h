@@ -40,6 +40,8 @@ struct ControllerOptions {
   /// A starting shard receives the extents of one disk at a time, or of several up to this number.
   /// It sends no heartbeat while it applies them.
   size_t snapshot_page_size = 8192;
+  /// A response ends with the volume record that reaches this size.
+  size_t record_page_bytes = kMiB;
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.

@@ -53,6 +53,8 @@ struct ControllerState {
   ReplicaCaller replicas;
   RecoveryMonitor recovery;
   LatencyMonitor latency;
+  /// See ControllerOptions.
+  size_t record_page_bytes = 0;
 };
 
 }  // namespace evac

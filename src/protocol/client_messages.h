@@ -136,12 +136,21 @@ struct ReportLatencyRequest {
 
 struct ListVolumesRequest {
   static constexpr Method kMethod = Method::list_volumes;
+  static constexpr size_t kPositionalFieldCount = 0;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 3;
+
     ClusterRecord cluster;
     /// The ready volumes, sorted by name.
     std::vector<VolumeRecord> volumes;
     Revision revision = Revision::none;
+    VolumeId next_volume = VolumeId::none;
   };
+
+  /// Unless it is empty, the response may omit the volumes with other names.
+  std::string name;
+  /// See protocol/volume_paging.h.
+  std::optional<VolumeId> first_volume;
 };
 
 }  // namespace evac

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "net/rpc/rpc_client.h"
+#include "protocol/volume_paging.h"
 
 namespace evac {
 
@@ -15,14 +16,16 @@ class ControllerClient {
 
   /// Retries while controllers are unavailable or give a retry hint, for at most `timeout`; longer
   /// if a controller reports overload. All clients send requests with an equal `affinity` to the
-  /// same controller first, as long as it answers.
+  /// same controller first, as long as it answers. A PagedRequest has `timeout` for each page, and
+  /// returns the first one with the volumes of all, sorted by name.
   template <typename Request>
   Task<Result<typename Request::Response>> call(Request request, Duration timeout = 10s,
                                                 std::optional<uint64_t> affinity = std::nullopt) {
-    const Frame frame = EVAC_CO_TRY(co_await exchange_frames(std::to_underlying(Request::kMethod),
-                                                             encode_message(request), timeout,
-                                                             choose_first_index(affinity)));
-    co_return decode_value<typename Request::Response>(frame.body);
+    if constexpr (PagedRequest<Request>) {
+      return fetch_pages(std::move(request), timeout, affinity);
+    } else {
+      return send_request(std::move(request), timeout, affinity);
+    }
   }
 
   /// Lets the audit log tell the retries of later requests from those of another invocation.
@@ -37,6 +40,31 @@ class ControllerClient {
   void avoid_update_source(const RpcClient& controller, uint64_t hash);
 
  private:
+  template <typename Request>
+  Task<Result<typename Request::Response>> send_request(Request request, Duration timeout,
+                                                        std::optional<uint64_t> affinity) {
+    const Frame frame = EVAC_CO_TRY(co_await exchange_frames(std::to_underlying(Request::kMethod),
+                                                             encode_message(request), timeout,
+                                                             choose_first_index(affinity)));
+    co_return decode_value<typename Request::Response>(frame.body);
+  }
+
+  template <PagedRequest Request>
+  Task<Result<typename Request::Response>> fetch_pages(Request request, Duration timeout,
+                                                       std::optional<uint64_t> affinity) {
+    request.first_volume = VolumeId::none;
+    auto response = EVAC_CO_TRY(co_await send_request(request, timeout, affinity));
+    if (response.next_volume == VolumeId::none) co_return response;
+    while (response.next_volume != VolumeId::none) {
+      request.first_volume = response.next_volume;
+      auto page = EVAC_CO_TRY(co_await send_request(request, timeout, affinity));
+      std::ranges::move(page.volumes, std::back_inserter(response.volumes));
+      response.next_volume = page.next_volume;
+    }
+    std::ranges::sort(response.volumes, {}, &VolumeRecord::name);
+    co_return response;
+  }
+
   Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request, Duration timeout,
                                       size_t first_index);
   size_t choose_first_index(std::optional<uint64_t> affinity) const;

@@ -18,6 +18,8 @@ inline constexpr std::string_view kEmptyMapMessage =
 
 /// The records of the map without its extent entries, which would be outdated.
 struct MapBackup {
+  static constexpr size_t kPositionalFieldCount = 6;
+
   ClusterRecord cluster;
   Settings settings;
   /// Element i has id i + 1.
@@ -25,11 +27,17 @@ struct MapBackup {
   std::vector<VolumeRecord> volumes;
   VolumeId last_volume_id = VolumeId::none;
   Revision revision = Revision::none;
+  /// Only in a page of the response.
+  VolumeId next_volume = VolumeId::none;
 };
 
 struct BackupMapRequest {
   static constexpr Method kMethod = Method::backup_map;
+  static constexpr size_t kPositionalFieldCount = 0;
   using Response = MapBackup;
+
+  /// See protocol/volume_paging.h.
+  std::optional<VolumeId> first_volume;
 };
 
 /// Keeps a backup for the next reconciliation, which takes from it only what no disk records.

@@ -58,6 +58,7 @@ struct ListSnapshotsRequest {
     RetentionTime now;
     /// The only hold that the sender may use, or empty if it may use any.
     std::string required_hold;
+    VolumeId next_volume = VolumeId::none;
   };
 
   /// The name of a volume or of a group, or empty for all volumes.
@@ -66,6 +67,8 @@ struct ListSnapshotsRequest {
   bool is_for_secondaries = false;
   /// Returns a retry hint while the map can be a restored one, with outdated snapshots and roles.
   bool requires_confirmed_map = false;
+  /// See protocol/volume_paging.h. The volumes of a `target` are one page.
+  std::optional<VolumeId> first_volume;
 };
 
 struct SnapshotReference {

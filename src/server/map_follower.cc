@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "net/rpc/rpc_server.h"
 #include "server/membership.h"
+#include "server/omitted_records.h"
 #include "server/volume_space.h"
 
 namespace evac {
@@ -146,13 +147,21 @@ Task<std::optional<Result<HeartbeatRequest::Response>>> send_heartbeat(
 Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
   TimePoint next_health_time;
   std::string last_error;
+  OmittedRecordFetcher omitted_records(controller);
   while (true) {
     const bool includes_health = get_now() >= next_health_time;
     if (includes_health) next_health_time = get_now() + kHealthInterval;
     HeartbeatRequest request = make_heartbeat(shard, includes_health);
     request.has_other_source = &controller != &shard.controllers.get_update_source();
-    const auto outcome = co_await send_heartbeat(shard, controller, request);
+    request.accepts_omitted_records = true;
+    auto outcome = co_await send_heartbeat(shard, controller, request);
     if (!outcome) continue;
+    if (*outcome && (*outcome)->copies) {
+      const Result<bool> is_complete =
+          co_await omitted_records.complete_update(*(*outcome)->copies);
+      if (is_complete && !*is_complete) continue;
+      if (!is_complete) outcome = std::unexpected(is_complete.error());
+    }
     if (!*outcome || (*outcome)->is_busy) {
       shard.controllers.avoid_update_source(controller, shard.instance.low);
     }

@@ -22,6 +22,13 @@ Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id) {
   return make_error(ErrorCode::not_found, "volume={} was deleted", id);
 }
 
+Result<void> check_command_length(const VolumeTransfer& transfer) {
+  constexpr size_t kMaximumCommandLength = 4096;
+  if (transfer.command.size() <= kMaximumCommandLength) return {};
+  return make_error(ErrorCode::invalid_argument, "command_length={} is above the maximum of {}",
+                    transfer.command.size(), kMaximumCommandLength);
+}
+
 Result<void> check_no_group(const MapState& state, const std::string& name) {
   if (state.list_group_members(name).empty()) return {};
   return make_error(ErrorCode::already_exists, "a group is named '{}'", name);

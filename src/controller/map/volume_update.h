@@ -14,6 +14,8 @@ Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id,
 /// Returns ErrorCode::not_found unless the volume is ready.
 Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id);
 
+Result<void> check_command_length(const VolumeTransfer& transfer);
+
 /// Groups and volumes share one namespace.
 Result<void> check_no_group(const MapState& state, const std::string& name);
 

@@ -8,19 +8,12 @@ namespace evac {
 
 /// The response to a heartbeat, without the copies of volume records, which any thread can add.
 struct HeartbeatAnswer {
-  HeartbeatRequest::Response complete_response() && {
-    if (response.copies) {
-      std::vector<RecordCopy>& records = response.copies->records;
-      records.insert(records.begin(), volume_records.size(), {});
-      for (size_t index = 0; index < volume_records.size(); ++index) {
-        records[index] = *volume_records[index];
-      }
-    }
-    return std::move(response);
-  }
+  HeartbeatRequest::Response complete_response() &&;
 
   HeartbeatRequest::Response response;
   std::vector<std::shared_ptr<const RecordCopy>> volume_records;
+  /// The response has the values of `volume_records` up to this size.
+  size_t page_bytes = SIZE_MAX;
 };
 
 }  // namespace evac

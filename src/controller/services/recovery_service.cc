@@ -9,6 +9,7 @@
 #include "controller/services/record_wait.h"
 #include "map/volume_layout.h"
 #include "protocol/heartbeat_timing.h"
+#include "protocol/volume_paging.h"
 
 namespace evac {
 namespace {
@@ -108,7 +109,7 @@ RecoveryService::RecoveryService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &RecoveryService::reconcile_map);
 }
 
-Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& /*request*/) {
+Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& request) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
   const Result<void> reconciled = controller_.check_reconciled();
   if (!reconciled) co_return make_error(ErrorCode::conflict, "{}", reconciled.error().message);
@@ -122,12 +123,16 @@ Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& /*r
                    .settings = state.get_settings(),
                    .last_volume_id = state.get_last_volume_id(),
                    .revision = state.get_revision()};
-  for (const auto& [id, disk] : state.get_disks()) backup.disks.push_back(disk);
-  for (const auto& [id, volume] : state.get_volumes()) {
-    if (volume.state != VolumeState::creating && volume.state != VolumeState::deleting) {
-      backup.volumes.push_back(volume);
-    }
+  if (request.first_volume.value_or(VolumeId::none) == VolumeId::none) {
+    for (const auto& [id, disk] : state.get_disks()) backup.disks.push_back(disk);
   }
+  const auto select_record = [](const VolumeRecord& volume) {
+    const bool is_saved =
+        volume.state != VolumeState::creating && volume.state != VolumeState::deleting;
+    return is_saved ? std::optional(volume) : std::nullopt;
+  };
+  fill_volume_page(request, state.get_volumes(), controller_.record_page_bytes, select_record,
+                   backup);
   co_return backup;
 }
 

@@ -56,6 +56,7 @@ ShardService::ShardService(ControllerState& controller, RpcServer& server,
              const RpcServer::Peer& peer) -> Task<Result<HeartbeatRequest::Response>> {
         co_return EVAC_CO_TRY(co_await answer_heartbeat(request, peer)).complete_response();
       });
+  server.add_method(*this, &ShardService::fetch_volume_records);
   controller.cache.add_listener([this](const MapState::Changes& /*changes*/) {
     recent_revisions_.emplace_back(get_now(), controller_.get_map().get_revision());
     while (recent_revisions_.size() > 1 &&
@@ -101,6 +102,19 @@ Task<Result<HeartbeatAnswer>> ShardService::answer_heartbeat(const HeartbeatRequ
     co_return make_error(ErrorCode::retry, "the heartbeat was superseded");
   }
   co_return make_update(request);
+}
+
+Task<Result<std::vector<RecordCopy>>> ShardService::fetch_volume_records(
+    const FetchVolumeRecordsRequest& request) {
+  std::vector<RecordCopy> copies;
+  for (size_t byte_count = 0; const std::string& key : request.keys) {
+    const auto found =
+        records_.share_volume_records({parse_volume_key(key).value_or(VolumeId::none)});
+    copies.push_back(found.empty() ? RecordCopy{key} : *found.front());
+    byte_count += key.size() + copies.back().value.size();
+    if (byte_count >= controller_.record_page_bytes) break;
+  }
+  co_return copies;
 }
 
 bool ShardService::can_omit_update(const HeartbeatRequest& request) const {
@@ -193,8 +207,11 @@ Result<HeartbeatAnswer> ShardService::make_update(const HeartbeatRequest& reques
   for (const VolumeId id : state.list_renamed_volumes(get_view_revision(request))) {
     add_name(*state.find_volume(id));
   }
-  if (update.copies)
-    return HeartbeatAnswer{std::move(update), records_.share_volume_records(volumes)};
+  if (update.copies) {
+    return HeartbeatAnswer{
+        std::move(update), records_.share_volume_records(volumes),
+        request.accepts_omitted_records ? controller_.record_page_bytes : SIZE_MAX};
+  }
   update.timeline = state.find_timeline(update.revision);
   for (const VolumeId id : volumes) {
     if (const VolumeRecord* volume = state.find_volume(id)) {

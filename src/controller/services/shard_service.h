@@ -15,6 +15,8 @@ class ShardService {
                                                  const RpcServer::Peer& peer);
 
  private:
+  Task<Result<std::vector<RecordCopy>>> fetch_volume_records(
+      const FetchVolumeRecordsRequest& request);
   /// True if the answer can be left to the shard's source, because that has kept the view recent.
   bool can_omit_update(const HeartbeatRequest& request) const;
   /// Returns false if the shard has sent another heartbeat meanwhile.

@@ -27,12 +27,19 @@ Result<void> check_quota(const MapState& state, const RpcPeer& peer, const Volum
   const PeerIdentity& identity = *peer.identity;
   uint64_t other_bytes = 0;
   uint64_t trashed_bytes = 0;
+  size_t other_count = 0;
   for (const auto& [id, other] : state.get_volumes()) {
     if (id == volume.id || other.state == VolumeState::deleting ||
         !other.name.starts_with(identity.volume_prefix))
       continue;
+    ++other_count;
     other_bytes += get_charged_bytes(other);
     if (other.state == VolumeState::trashed) trashed_bytes += get_charged_bytes(other);
+  }
+  if (stored == nullptr && other_count >= kMaximumTenantVolumeCount) {
+    return make_error(ErrorCode::permission_denied,
+                      "prefix='{}' has the maximum of {} volumes, including those in the trash",
+                      identity.volume_prefix, kMaximumTenantVolumeCount);
   }
   if (size_bytes <= identity.quota_bytes - std::min(other_bytes, identity.quota_bytes)) return {};
   return make_error(ErrorCode::permission_denied,

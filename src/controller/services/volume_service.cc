@@ -172,6 +172,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
     EVAC_CO_TRY(check_method_access(*peer, std::to_underlying(Method::begin_transfer)));
   }
   EVAC_CO_TRY(validate_name("volume", request.name, kMaximumVolumeNameLength));
+  if (request.transfer) EVAC_CO_TRY(check_command_length(*request.transfer));
   EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   VolumeId id = VolumeId::none;
   bool is_duplicate = false;

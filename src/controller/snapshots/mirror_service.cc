@@ -158,7 +158,7 @@ Result<void> add_pulled_snapshot(VolumeRecord& volume, SnapshotRecord snapshot,
     (*time)->cluster_time += get_retention_time(state).cluster_time;
   }
   add_idle_snapshot(volume, std::move(snapshot), state.get_revision());
-  return {};
+  return check_record_size(volume);
 }
 
 Result<void> record_pull(VolumeRecord& volume, const SnapshotRecord& snapshot,

@@ -7,6 +7,7 @@
 #include "map/cluster_time.h"
 #include "map/snapshots.h"
 #include "protocol/access.h"
+#include "protocol/volume_paging.h"
 
 namespace evac {
 namespace {
@@ -55,12 +56,14 @@ Task<Result<ListSnapshotsRequest::Response>> SnapshotService::list_snapshots(
     return check_volume_access(peer->identity, volume.name).has_value();
   };
   if (request.target.empty()) {
-    for (const auto& [id, volume] : state.get_volumes()) {
-      if (volume.state == VolumeState::ready && is_permitted(volume) &&
-          (!request.is_for_secondaries || volume.mirror.role == MirrorRole::secondary)) {
-        response.volumes.push_back(volume);
-      }
-    }
+    const auto select_record = [&](const VolumeRecord& volume) {
+      const bool is_listed =
+          volume.state == VolumeState::ready && is_permitted(volume) &&
+          (!request.is_for_secondaries || volume.mirror.role == MirrorRole::secondary);
+      return is_listed ? std::optional(volume) : std::nullopt;
+    };
+    fill_volume_page(request, state.get_volumes(), controller_.record_page_bytes, select_record,
+                     response);
   } else {
     auto volumes = find_target_volumes(state, request.target);
     // A restricted sender does not learn whether the name exists.

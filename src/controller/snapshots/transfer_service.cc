@@ -13,8 +13,6 @@
 namespace evac {
 namespace {
 
-constexpr size_t kMaximumCommandLength = 4096;
-
 Result<void> check_transfer_target(const VolumeRecord& volume,
                                    const BeginTransferRequest& request) {
   EVAC_TRY(check_reference(volume, request.reference));
@@ -88,12 +86,10 @@ void add_transfer_methods(ControllerState& controller, RpcServer& server) {
 Task<Result<VolumeRecord>> commit_transfer_start(
     ControllerState& controller, BeginTransferRequest request, RpcServer::Peer peer,
     std::function<Result<void>(const VolumeRecord&)> check_volume) {
-  if (request.transfer.token == TokenId::none ||
-      request.transfer.command.size() > kMaximumCommandLength) {
-    co_return make_error(
-        ErrorCode::invalid_argument, "invalid transfer: token={} command_length={}",
-        std::to_underlying(request.transfer.token), request.transfer.command.size());
+  if (request.transfer.token == TokenId::none) {
+    co_return make_error(ErrorCode::invalid_argument, "the transfer has no token");
   }
+  EVAC_CO_TRY(check_command_length(request.transfer));
   VolumeRecord volume;
   // Without the wait for the disks, a rebuild of the map could serve a half-written volume.
   EVAC_CO_TRY(co_await commit_settings(

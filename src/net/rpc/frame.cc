@@ -26,7 +26,7 @@ uint32_t compute_header_checksum(const FrameHeader& header) {
 }
 
 Result<void> check_frame_size(size_t body_size, size_t payload_size,
-                              size_t body_limit = kMaximumBodySize) {
+                              size_t body_limit = kMaximumStateSize) {
   if (body_size <= body_limit && payload_size <= kMaximumPayloadSize) return {};
   return make_error(ErrorCode::invalid_argument,
                     "frame too large: body_size={} (limit {}) payload_size={} (limit {})",
@@ -59,7 +59,7 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
   FrameHeader header{};
   EVAC_CO_TRY(co_await reader.read_exact(std::as_writable_bytes(std::span(&header, 1))));
   EVAC_CO_TRY(
-      validate_header(header, get_body_limit ? get_body_limit(header.method) : kMaximumBodySize));
+      validate_header(header, get_body_limit ? get_body_limit(header.method) : kMaximumStateSize));
   Frame frame{.kind = header.kind, .method = header.method, .call_id = header.call_id};
   // The body grows as it arrives, so a header alone cannot commit the maximum size.
   while (frame.body.size() < header.body_size) {

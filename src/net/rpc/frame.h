@@ -11,7 +11,11 @@ namespace evac {
 
 inline constexpr uint8_t kWireFormatVersion = 4;
 inline constexpr size_t kFrameHeaderSize = 32;
+/// The default limit of the body of a request.
 inline constexpr size_t kMaximumBodySize = 64 * kMiB;
+/// The limit of any body. The entries of one disk, its inventory and a restored backup each belong
+/// to one revision of the map, so they are one message.
+inline constexpr size_t kMaximumStateSize = kGiB;
 inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
 /// A request with this method carries the Uuid of the cluster for which all later requests of the
 /// connection are meant, and gets no response.
@@ -72,7 +76,7 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
                                BodySizeLimit get_body_limit = {});
 
 size_t get_payload_size(const Encoder& message);
-/// Fails with ErrorCode::invalid_argument if the receiver would refuse `message` for its size.
+/// Fails with ErrorCode::invalid_argument if every receiver would refuse `message` for its size.
 Result<void> check_message_size(const Encoder& message);
 
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,

@@ -29,7 +29,7 @@ struct MapOptions {
 };
 
 Result<MapBackup> read_backup(const std::string& path) {
-  const std::string content = EVAC_TRY(read_text_file(path, kMaximumBodySize));
+  const std::string content = EVAC_TRY(read_text_file(path, kMaximumStateSize));
   if (!content.starts_with(kBackupMagic)) {
     return make_error(ErrorCode::invalid_argument, "{} is not a map backup", path);
   }
@@ -70,7 +70,11 @@ Result<void> check_replaceable(const std::string& path, const MapBackup& backup)
 
 Result<void> back_up_map(Invocation& invocation, ClusterSession& session,
                          const MapOptions& options) {
-  const MapBackup backup = EVAC_TRY(session.call_controller(BackupMapRequest{}));
+  MapBackup backup = EVAC_TRY(session.call_controller(BackupMapRequest{}));
+  // A later page can have volumes that were created after the first.
+  for (const VolumeRecord& volume : backup.volumes) {
+    backup.last_volume_id = std::max(backup.last_volume_id, volume.id);
+  }
   EVAC_TRY(check_replaceable(options.path, backup));
   const std::string record = *encode_record("", backup).value;
   EVAC_TRY(write_text_file(options.path,

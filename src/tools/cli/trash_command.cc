@@ -18,7 +18,7 @@ struct TrashOptions {
 
 Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
                            const TrashOptions& options) {
-  const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{options.name}));
   const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
   EVAC_TRY(session.call_controller(
       DeleteVolumeRequest{volume.id, options.is_forced, options.is_purge, make_reference(volume),

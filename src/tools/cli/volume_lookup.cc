@@ -14,7 +14,7 @@ Result<VolumeRecord> find_volume(const ListVolumesRequest::Response& listing,
 }
 
 Result<VolumeRecord> fetch_volume(ClusterSession& session, const std::string& name) {
-  return find_volume(EVAC_TRY(session.call_controller(ListVolumesRequest{})), name);
+  return find_volume(EVAC_TRY(session.call_controller(ListVolumesRequest{name})), name);
 }
 
 Result<VolumeRecord> fetch_trashed_volume(ClusterSession& session, const std::string& name,

@@ -67,7 +67,8 @@ Task<void> SimulatedCluster::run_controller_process(Network& network, size_t ind
                       .state_directory = &get_state_directory(get_controller_host(index)),
                       .volume_id_source = layout_.volume_id_source,
                       // As with large disks, a starting shard loads them one at a time.
-                      .snapshot_page_size = 1}));
+                      .snapshot_page_size = 1,
+                      .record_page_bytes = layout_.record_page_bytes}));
 }
 
 Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) {

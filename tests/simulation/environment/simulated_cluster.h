@@ -43,6 +43,8 @@ struct ClusterLayout {
   std::optional<WriteLogOptions> write_log;
   /// Each server has a flash device of `disk_size`, in the slot after its disks.
   bool has_flash = false;
+  /// See ControllerOptions.
+  size_t record_page_bytes = kMiB;
 };
 
 /// A disk path of a server, and the state of its disk that outlives processes.

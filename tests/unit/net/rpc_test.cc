@@ -56,6 +56,13 @@ TEST_F(RpcTest, OversizedResponseFailsAloneWithAPermanentError) {
   EXPECT_FALSE(client.is_down());
 }
 
+TEST_F(RpcTest, ResponseCanExceedTheLimitOfARequest) {
+  server->add_handler<EchoRequest>([](const EchoRequest&) -> Task<Result<EchoRequest>> {
+    co_return EchoRequest{std::string(kMaximumBodySize + 1, 'x')};
+  });
+  EXPECT_EQ(call({}).value().text.size(), kMaximumBodySize + 1);
+}
+
 TEST_F(RpcTest, KeepalivesSustainACallBeyondTheSilenceLimit) {
   EXPECT_TRUE(call({.delay = 12 * kKeepaliveInterval}));
 }
@@ -169,6 +176,7 @@ TEST_F(RpcTest, MalformedFrameClosesOnlyItsConnectionWithTheReason) {
   EXPECT_THAT(send_header({kMagic, 0x0204}), HasSubstr("kind=2"));
   EXPECT_THAT(send_header({kMagic, kRequest}, 1), HasSubstr("header checksum"));
   EXPECT_THAT(send_header({kMagic, kRequest, 1, 0, UINT32_MAX}), HasSubstr("too large"));
+  EXPECT_THAT(send_header({kMagic, kRequest, 1, 0, kMaximumBodySize + 1}), HasSubstr("too large"));
   EXPECT_THAT(send_header({kMagic, kRequest, 1, 0, 0, UINT32_MAX}), HasSubstr("too large"));
   EXPECT_THAT(send_header({kMagic, kRequest, 1, 0, 0, 0, 5}), HasSubstr("body checksum"));
   EXPECT_TRUE(call({}));
