@@ -1,5 +1,7 @@
 #include "client/latency_reporter.h"
 
+#include "protocol/request_limits.h"
+
 namespace evac {
 namespace {
 
@@ -39,7 +41,11 @@ ReportLatencyRequest LatencyReporter::take_report() {
     const Duration transfer_time = from_seconds(static_cast<double>(request.byte_count) / kMiB);
     if (age >= kStallTimeout + transfer_time) ++volumes_[request.volume].stalled_count;
   }
-  for (auto& [id, volume] : std::exchange(volumes_, {})) {
+  // A larger request would end the connection, which also carries the session reports. The
+  // histograms of the whole report still include the omitted volumes.
+  for (size_t byte_count = 0; auto& [id, volume] : std::exchange(volumes_, {})) {
+    byte_count += encode_value(volume).size();
+    if (byte_count > kMaximumReportSize * 7 / 8) break;
     report_.volumes.push_back(std::move(volume));
   }
   return std::exchange(report_, {});

@@ -2,12 +2,14 @@
 
 #include <ranges>
 
+#include "base/encoded_size.h"
 #include "client/exclusive_session.h"
 #include "client/shared_session.h"
 #include "client/volume_handle.h"
 #include "map/snapshots.h"
 #include "map/volume_reference.h"
 #include "net/tls/certificate_registry.h"
+#include "protocol/request_limits.h"
 #include "protocol/snapshot_messages.h"
 
 namespace evac {
@@ -16,6 +18,15 @@ namespace {
 /// Connections that come and go within this time share a report.
 constexpr Duration kMinimumReportInterval = 10ms;
 constexpr Duration kWatchRetryDelay = 200ms;
+/// Of the volumes without a session, each report has the next this many.
+constexpr size_t kCachedVolumesPerReport = 1024;
+
+// A report that the controllers refuse for its size would end the ownership of all its writers.
+// The library's sessions have no client names.
+static_assert((kMaximumLibrarySessionCount + kCachedVolumesPerReport) *
+                      get_fixed_size_bound<SessionReport>() +
+                  64 * kKiB <=
+              kMaximumReportSize);
 
 /// One creation of a volume, under one name.
 struct VolumeKey {
@@ -40,6 +51,10 @@ struct OpenedVolume {
   /// The ready snapshots as of the latest open. Other responses omit their details.
   std::vector<SnapshotRecord> snapshots;
 };
+
+bool has_session_ended(const std::shared_ptr<VolumeSession>& session) {
+  return !session->has_connections() && !session->is_closing();
+}
 
 bool needs_activation(const VolumeRecord& volume, const OpenOptions& options) {
   return !volume.is_shared && !options.is_read_only && !options.is_query;
@@ -80,6 +95,7 @@ struct VolumeClient::State {
         std::shared_ptr<ClusterBinding> shared_binding)
       : network(network),
         context(network, options),
+        maximum_session_count(options.maximum_session_count),
         binding(std::move(shared_binding)),
         certificates(network.get_client_registry()) {}
 
@@ -195,14 +211,16 @@ struct VolumeClient::State {
   Task<void> report_sessions(RpcClient& controller, size_t controller_index) {
     SenderHost& sender = context.hosts[controller_index];
     sender.machine_id = network.get_machine_id();
-    while (true) {
+    for (VolumeId first_cached = VolumeId::none;;) {
       if (sender.controller.empty()) {
         sender.source_host = co_await network.find_source_host(controller.get_address());
       }
       const uint64_t change_count = context.reports.get_change_count();
+      const auto [sessions, next_cached] = list_sessions(first_cached);
       const ReportSessionsRequest request{
-          context.instance, list_sessions(),         context.is_polled,
-          context.hosts,    get_revocation_digest(), ++context.report_sequence_number};
+          context.instance,        sessions,
+          context.is_polled,       context.hosts,
+          get_revocation_digest(), ++context.report_sequence_number};
       const TimePoint send_time = get_now();
       const auto response = co_await controller.call(request);
       if (response) {
@@ -220,9 +238,10 @@ struct VolumeClient::State {
       context.reports.record_report(controller_index, change_count,
                                     response ? std::optional(send_time) : std::nullopt);
       co_await sleep_for(kMinimumReportInterval);
-      if (encode_value(list_sessions()) == encode_value(request.sessions)) {
+      if (encode_value(list_sessions(first_cached).first) == encode_value(sessions)) {
         co_await context.reports.wait_for_change(change_count, send_time + kSessionReportInterval);
       }
+      first_cached = next_cached;
     }
   }
 
@@ -258,17 +277,32 @@ struct VolumeClient::State {
     });
   }
 
-  /// Also erases the sessions that have ended.
-  std::vector<SessionReport> list_sessions() {
+  /// Returns all sessions and some volumes without one from `first_cached` on, and the next value
+  /// of `first_cached`. Also erases the sessions that have ended.
+  std::pair<std::vector<SessionReport>, VolumeId> list_sessions(VolumeId first_cached) {
     std::vector<SessionReport> reports;
-    for (auto& [key, volume] : volumes) {
-      std::erase_if(volume.sessions, [](const auto& session) {
-        return !session->has_connections() && !session->is_closing();
-      });
-      if (volume.sessions.empty()) reports.push_back({key.id});
+    VolumeId next_cached = VolumeId::none;
+    for (size_t cached_count = 0; auto& [key, volume] : volumes) {
+      std::erase_if(volume.sessions, has_session_ended);
       for (const auto& session : volume.sessions) reports.push_back(session->make_report());
+      if (!volume.sessions.empty() || key.id < first_cached) continue;
+      if (cached_count < kCachedVolumesPerReport) reports.push_back({key.id});
+      if (cached_count++ == kCachedVolumesPerReport) next_cached = key.id;
     }
-    return reports;
+    return {std::move(reports), next_cached};
+  }
+
+  Result<void> check_session_count() const {
+    if (!maximum_session_count) return {};
+    size_t count = 0;
+    for (const auto& [key, volume] : volumes) {
+      count += std::ranges::count_if(volume.sessions, std::not_fn(has_session_ended));
+    }
+    if (count < *maximum_session_count) return {};
+    return make_error(ErrorCode::invalid_argument,
+                      "the client has the maximum of {} open volumes; close one, or "
+                      "open another client",
+                      count);
   }
 
   void apply_record(VolumeId id, const std::optional<VolumeRecord>& record, Revision revision) {
@@ -294,6 +328,7 @@ struct VolumeClient::State {
 
   Network& network;
   ClientContext context;
+  std::optional<size_t> maximum_session_count;
   std::shared_ptr<ClusterBinding> binding;
   CertificateRegistry* certificates;
   /// The names under which clients own volumes. Empty until a controller has told them.
@@ -393,6 +428,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   } else {
     EVAC_CO_TRY(check_head_access(volume.cached->get_record(), options));
   }
+  if (!volume.find_session(options)) EVAC_CO_TRY(state_->check_session_count());
   const std::shared_ptr<VolumeSession> session = state_->find_or_create_session(volume, options);
   auto handle = std::make_shared<VolumeHandle>(session, snapshot, volume.snapshots);
   if (auto* exclusive = dynamic_cast<ExclusiveSession*>(session.get())) {

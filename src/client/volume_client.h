@@ -30,6 +30,8 @@ struct ClientSessionTimeouts {
   Duration discard = 5s;
 };
 
+inline constexpr size_t kMaximumLibrarySessionCount = 8192;
+
 struct VolumeClientOptions {
   std::vector<std::string> controllers;
   /// How long a request is retried while the cluster cannot serve it.
@@ -40,6 +42,8 @@ struct VolumeClientOptions {
   bool has_request_deadlines = false;
   ResolutionTiming resolution_timing;
   ClientSessionTimeouts session_timeouts;
+  /// Keeps the report of all sessions within the request size of a restricted certificate.
+  std::optional<size_t> maximum_session_count;
 };
 
 struct OpenOptions {

@@ -11,7 +11,6 @@
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/trash_messages.h"
-#include "runtime/worker_pool.h"
 
 namespace evacstore {
 namespace {
@@ -25,7 +24,7 @@ using ResultTask = Task<evac::Result<T>>;
 
 struct OpenVolume {
   std::shared_ptr<evac::Volume> handle;
-  /// The writes that have not reached `handle`, because their data is being copied.
+  /// The writes above kMaximumCopySize, of which `handle` knows only the present part.
   size_t copy_count = 0;
   evac::Signal copy_completed;
 };
@@ -103,29 +102,17 @@ ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
   co_return co_await evac::read_exactly(*volume->handle, offset, destination);
 }
 
-/// Copies the data, because a lagging replica's connection can reference it after completion.
-ResultTask<void> write_copy(VolumePointer volume, uint64_t offset,
-                            std::span<const std::byte> source) {
-  evac::Buffer data = evac::Buffer::allocate(source.size());
-  ++volume->copy_count;
-  co_await evac::run_on_worker(evac::has_spare_cores() ? source.size() : 0,
-                               [&] { std::ranges::copy(source, data.data()); });
-  --volume->copy_count;
-  volume->copy_completed.notify_all();
-  co_return co_await volume->handle->write(offset, std::move(data));
-}
-
 ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
                             std::span<const std::byte> source) {
-  if (source.size() <= kMaximumCopySize) co_return co_await write_copy(volume, offset, source);
-  EVAC_CO_TRY(
-      dynamic_cast<evac::VolumeHandle&>(*volume->handle).validate_write(offset, source.size()));
+  auto& handle = dynamic_cast<evac::VolumeHandle&>(*volume->handle);
+  if (source.size() <= kMaximumCopySize) co_return co_await handle.write_copy(offset, source);
+  EVAC_CO_TRY(handle.validate_write(offset, source.size()));
   ++volume->copy_count;
   evac::MultipartWrite outcome;
   while (!source.empty() && outcome.get_result()) {
     // No block is divided, so each is written atomically.
     const size_t size = std::min(source.size(), kMaximumCopySize - offset % evac::kBlockSize);
-    outcome.add_part(co_await write_copy(volume, offset, source.first(size)));
+    outcome.add_part(co_await handle.write_copy(offset, source.first(size)));
     offset += size;
     source = source.subspan(size);
   }
@@ -164,9 +151,10 @@ ResultTask<std::shared_ptr<evac::Volume>> open_with_retries(Executor& executor, 
 
 using VolumeListing = evac::ListVolumesRequest::Response;
 
-ResultTask<VolumeListing> fetch_volumes(Executor& executor) {
+ResultTask<VolumeListing> fetch_volumes(Executor& executor, std::string name = {}) {
   evac::ControllerClient& controllers = executor.get_client().get_controllers();
-  co_return co_await controllers.call(evac::ListVolumesRequest{}, executor.get_io_timeout());
+  co_return co_await controllers.call(evac::ListVolumesRequest{std::move(name)},
+                                      executor.get_io_timeout());
 }
 
 evac::Result<evac::VolumeRecord> find_volume(const VolumeListing& listing,
@@ -193,14 +181,14 @@ ResultTask<void> change_volume(Executor& executor, Request request) {
 }
 
 ResultTask<void> raise_volume_size(Executor& executor, std::string name, uint64_t size_bytes) {
-  const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor));
+  const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor, name));
   const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
   co_return co_await change_volume(
       executor, evac::GrowVolumeRequest{volume.id, size_bytes, make_reference(volume)});
 }
 
 ResultTask<void> move_to_trash(Executor& executor, std::string name) {
-  const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor));
+  const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor, name));
   const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
   co_return co_await change_volume(
       executor, evac::DeleteVolumeRequest{.volume = volume.id,
@@ -280,9 +268,11 @@ Result<Client> Client::open(const std::string& cluster_path, const ClientOptions
         Error{EVAC_UNAVAILABLE, "cannot open the client: the process is exiting"});
   }
   const auto config = EVAC_TRY(to_public_result(evac::load_client_config(cluster_path)));
-  const evac::VolumeClientOptions client_options{.controllers = config.controllers,
-                                                 .io_timeout = options.io_timeout,
-                                                 .has_request_deadlines = true};
+  const evac::VolumeClientOptions client_options{
+      .controllers = config.controllers,
+      .io_timeout = options.io_timeout,
+      .has_request_deadlines = true,
+      .maximum_session_count = evac::kMaximumLibrarySessionCount};
   return Client(EVAC_TRY(to_public_result(
       Executor::create_shared(client_options, config.security, options.is_polled))));
 }
