@@ -25,6 +25,7 @@ evac_enable_unity_build(simulation_test 8)
 add_sharded_test(simulation_harness simulation_test 96)
 add_test(NAME simulation_seeds COMMAND simulate --count 1000 --expect-timeout 766)
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)
+add_test(NAME simulation_seeds_size_limits COMMAND simulate --seed 250000000 --count 20)
 add_test(NAME simulation_seeds_write_log COMMAND simulate --seed 500000000 --count 200)
 add_test(NAME simulation_seeds_flash COMMAND simulate --seed 750000000 --count 100)
 add_test(NAME simulation_determinism_write_log

@@ -87,7 +87,7 @@ def check_bug(directory: Path, bug: dict[str, str], seed_count: int, job_count: 
         return check_property(program, bug["property"])
     if "test" in bug:
         return check_directed_test(program, unmodified_program, bug["test"])
-    failures = run_seeds(program, 1, seed_count, job_count)
+    failures = run_seeds(program, int(bug.get("first_seed", 1)), seed_count, job_count)
     if not failures:
         return f"MISSED by seed_count={seed_count}"
     seed = min(failures)

@@ -31,6 +31,7 @@ class Supervisor {
     EVAC_CO_TRY(co_await actions_.create_volume(false));
     EVAC_CO_TRY(co_await actions_.create_volume(true));
     EVAC_CO_TRY(co_await actions_.fill_disks(network_));
+    EVAC_CO_TRY(co_await testbed_.snapshots.create_initial_snapshots(network_));
     co_await run_fault_phase();
     testbed_.plan.burst_period = kPollInterval;
     if (!testbed_.plan.keeps_long_requests) testbed_.plan.range_probability = 0;

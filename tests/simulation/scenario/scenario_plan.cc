@@ -84,6 +84,24 @@ void add_snapshots(Simulator& simulator, ScenarioPlan& plan) {
   plan.snapshot_writer_timeout = draw_option<Duration>(simulator, {100ms, 1s, 5s});
 }
 
+/// Gives the run the large revisions of a rebuilt map, and small pages. With snapshots, it has one
+/// block whose versions are about as many as a volume permits.
+void add_size_limits(Simulator& simulator, ScenarioPlan& plan) {
+  plan.first_revision = Revision{1'800'000'000'000'000};
+  plan.layout.record_page_bytes = draw_option<size_t>(simulator, {1, 1, 512});
+  if (plan.maximum_snapshot_count == 0) return;
+  plan.layout.disk_size = 64 * kMiB;
+  // An extent retains at most eight times its size.
+  plan.extent_blocks = plan.layout.extent_blocks = draw_option(simulator, {64, 128});
+  plan.filler_block_count = 0;
+  plan.volume_block_count = 1;
+  plan.write_probability = 0.7;
+  // The final snapshot must succeed beside creations whose outcome is unknown.
+  plan.maximum_snapshot_count = kMaximumBoundaryCount - 4;
+  plan.initial_snapshot_count = plan.maximum_snapshot_count - simulator.get_random().draw_below(8);
+  plan.snapshot_interval = plan.fault_phase / 40;
+}
+
 }  // namespace
 
 ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
@@ -137,6 +155,10 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
     plan.maximum_fault_duration = plan.fault_phase;
   }
   if (seed % 2 == 1) add_snapshots(simulator, plan);
+  if (const uint64_t number = seed % kFirstLongOutageSeed;
+      number >= kFirstSizeLimitSeed && number < kFirstWriteLogSeed) {
+    add_size_limits(simulator, plan);
+  }
   return plan;
 }
 

@@ -74,10 +74,16 @@ struct ScenarioPlan {
   size_t maximum_snapshot_count = 0;
   Duration snapshot_interval{};
   Duration snapshot_writer_timeout{};
+  /// The snapshots of the first volume that precede the faults.
+  size_t initial_snapshot_count = 0;
+  Revision first_revision{1};
 };
 
 /// From this seed on, a fault can outlast the I/O timeout and the expiry of an absent owner.
 inline constexpr uint64_t kFirstLongOutageSeed = 1'000'000'000;
+/// From this seed up to kFirstWriteLogSeed, and as far above kFirstLongOutageSeed, runs reach the
+/// limits of sizes.
+inline constexpr uint64_t kFirstSizeLimitSeed = 250'000'000;
 /// From this seed on, and as far above kFirstLongOutageSeed, the servers have hard disks with a
 /// write log.
 inline constexpr uint64_t kFirstWriteLogSeed = 500'000'000;

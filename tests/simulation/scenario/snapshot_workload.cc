@@ -48,6 +48,26 @@ void SnapshotWorkload::observe_commit() {
   }
 }
 
+Task<Result<void>> SnapshotWorkload::create_initial_snapshots(Network& network) {
+  if (plan_.initial_snapshot_count == 0) co_return {};
+  Reader reader = make_reader(network, kSnapshotReadTimeout);
+  TestVolume& volume = workload_.get_volumes()[0];
+  const auto count_writes = [&] {
+    return std::ranges::count_if(volume.histories[0], [](const Operation& operation) {
+      return operation.is_write && operation.is_successful;
+    });
+  };
+  for (size_t count = 0; count < plan_.initial_snapshot_count; ++count) {
+    const TimePoint deadline = get_now() + 1s;
+    for (const auto write_count = count_writes();
+         count_writes() == write_count && get_now() < deadline;) {
+      co_await wait_for_burst(simulator_, plan_);
+    }
+    EVAC_CO_TRY(co_await create_snapshot(reader.client.get_controllers(), add_snapshot(volume)));
+  }
+  co_return {};
+}
+
 Task<void> SnapshotWorkload::run_operator(Network& network) {
   if (plan_.maximum_snapshot_count == 0) co_return;
   Reader reader = make_reader(network, plan_.io_timeout);
@@ -146,10 +166,12 @@ Task<Result<void>> SnapshotWorkload::verify_snapshots(Network& network) {
   Reader reader = make_reader(network, kSnapshotReadTimeout);
   EVAC_CO_TRY(co_await read_all_snapshots(reader));
   const std::vector<Snapshot*> expected = list_snapshots(&Snapshot::is_expected);
+  // Beyond 16 snapshots, only a sample serves as bases.
+  const size_t base_step = divide_rounding_up(expected.size(), size_t{16});
   for (Snapshot* snapshot : expected) {
     EVAC_CO_TRY(co_await query_holes(reader, *snapshot));
-    for (const Snapshot* base : expected) {
-      EVAC_CO_TRY(co_await query_changes(reader, *snapshot, *base));
+    for (size_t index = 0; index < expected.size(); index += base_step) {
+      EVAC_CO_TRY(co_await query_changes(reader, *snapshot, *expected[index]));
     }
   }
   co_return {};

@@ -18,6 +18,8 @@ class SnapshotWorkload {
         workload_(workload),
         controllers_(std::move(controllers)) {}
 
+  /// Gives the clients the time to write between each two of them.
+  Task<Result<void>> create_initial_snapshots(Network& network);
   /// Creates and deletes snapshots until it is cancelled, and reads all of them after each fault.
   Task<void> run_operator(Network& network);
   /// The program of a client machine: random reads, also of snapshots that have been deleted.

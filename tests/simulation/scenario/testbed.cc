@@ -69,6 +69,7 @@ Testbed::Testbed(uint64_t seed)
               }),
       workload(simulator, plan, map, monitor, cluster.get_controller_addresses()),
       snapshots(simulator, plan, map, monitor, workload, cluster.get_controller_addresses()) {
+  database.restore_image({plan.first_revision});
   database.add_observer(std::bind_front(&Testbed::observe_commit, this));
   for (size_t index = 0; index < plan.client_count; ++index) {
     clients.emplace_back(
