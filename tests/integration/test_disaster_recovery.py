@@ -1,0 +1,206 @@
+"""The procedures of docs/guide/backup.md, with its commands as printed and shorter periods."""
+
+import json
+import os
+import re
+import shlex
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from background import set_disk_latency
+from harness.cluster import BLOCK_SIZE
+from harness.polling import wait_until
+from harness.programs import run_program
+from mirror_sites import SITE_OPTIONS, get_mirror
+from snapshot_data import change_volume, connect_snapshot
+from volume_data import assert_contents, create_filled_volume
+
+GUIDE = (Path(__file__).parents[2] / "docs" / "guide" / "backup.md").read_text()
+SCALED_PERIODS = {"--every 1d --keep 7d --lock 3d": "--every 6s --keep 20m --lock 10m",
+                  "--every 1m --keep 1h": "--every 2s --keep 2m"}
+BLOCK_COUNT = 16
+# The exit status is 1 if a killed run has already completed the change.
+REPETITION_ERRORS = ("is already a primary", "is already a secondary", "is not among the fenced")
+
+
+def list_commands(heading):
+    """Returns the complete `evac` commands in the section `heading`, with scaled periods."""
+    section = re.split(r"\n#+ ", GUIDE.partition(f"# {heading}\n")[2])[0]
+    commands = re.findall(r"^(evac .*)$|`(evac [^`]* scans[^`]*)`", section, re.MULTILINE)
+    commands = [line or inline for line, inline in commands]
+    for printed, scaled in SCALED_PERIODS.items():
+        commands = [command.replace(printed, scaled) for command in commands]
+    return commands
+
+
+class Procedures:
+    """Runs the guide's commands on two sites, and checks what each of them would give."""
+
+    def __init__(self, first, second, directory, kills_commands):
+        self.first, self.second = first, second
+        self.directory = directory
+        self.kills_commands = kills_commands
+        self.placeholders = {
+            "/etc/evacstore/site-a.toml": first.directory / "certificates/site-b/client.toml",
+            "/etc/evacstore/site-b.toml": second.directory / "certificates/site-a/client.toml",
+            "/backup/scans": directory / "backups",
+        }
+
+    def fill_placeholders(self, text):
+        for placeholder, value in self.placeholders.items():
+            text = text.replace(placeholder, str(value))
+        return text
+
+    def run_command(self, site, command):
+        command = command.replace("pki", str(site.directory / "certificates"))
+        arguments = shlex.split(self.fill_placeholders(command), comments=True)[1:]
+        was_killed = self.kills_commands and self.kill_at_first_effect(site, arguments)
+        result = site.run(*arguments, expected_status=None)
+        is_repeated = was_killed and any(error in result.stderr for error in REPETITION_ERRORS)
+        assert result.returncode == 0 or is_repeated, (command, result.stderr)
+
+    def run_commands(self, heading, *sites):
+        """Runs each command of a section on its element of `sites`."""
+        for site, command in zip(sites, list_commands(heading), strict=True):
+            self.run_command(site, command)
+
+    @staticmethod
+    def kill_at_first_effect(site, arguments):
+        """Returns False for a command that changes no volume. Slow disks delay its second step."""
+        if arguments[0] == "certificates" or {"list", "status"} & set(arguments):
+            return False
+
+        def describe_volume():
+            volumes = site.run("volume", "show", "scans", "--json", expected_status=None).stdout
+            fields = ("partial", "fenced_owners")
+            return ([json.loads(volumes or "{}").get(field) for field in fields],
+                    [row["role"] for row in site.run_json("mirror", "status")],
+                    [row["name"] for row in site.run_json("snapshot", "policy", "list")])
+
+        initial_state = describe_volume()
+        set_disk_latency(site, "200ms")
+        with subprocess.Popen(site.make_command(*arguments)) as process:
+            wait_until(lambda: process.poll() is not None or describe_volume() != initial_state,
+                       f"the first effect of {arguments}", interval=0.01)
+            process.kill()
+        set_disk_latency(site, "0")
+        return True
+
+    def assert_backup(self, expected):
+        """Runs the daily job with the `reader` certificate, and converts its file with qemu-img."""
+        job = re.search(r"Each day, on that host:\s+```sh\n(.*?)```", GUIDE, re.DOTALL)[1]
+        environment = {"EVAC_CLUSTER": str(self.first.directory / "certificates" / "vault"),
+                       "PATH": f"{self.directory}:{os.environ['PATH']}"}
+        script = self.fill_placeholders(job) + 'qemu-img convert -O raw "$file" scans.img'
+        if self.kills_commands:
+            set_disk_latency(self.first, "200ms")
+            killed_script = script.replace("$(evac backup", "$(timeout -sKILL 0.2 evac backup")
+            run_program("bash", "-c", killed_script, expected_status=None,
+                        environment=environment, working_directory=self.directory)
+            set_disk_latency(self.first, "0")
+        run_program("bash", "-eo", "pipefail", "-c", script, environment=environment,
+                    working_directory=self.directory)
+        assert (self.directory / "scans.img").read_bytes() == expected
+
+
+def list_ready_snapshots(site):
+    return [row for row in site.run_json("snapshot", "list", "scans") if row["state"] == "ready"]
+
+
+def wait_for_new_snapshot(site, prefix):
+    """Returns the name of a snapshot of the policy `prefix` that began after the call."""
+    known_names = {row["name"] for row in site.run_json("snapshot", "list", "scans")}
+    return wait_until(lambda: [row["name"] for row in list_ready_snapshots(site) if row[
+        "name"].startswith(prefix) and row["name"] not in known_names], f"a {prefix} snapshot")[0]
+
+
+def assert_mirrored(source, secondary, expected):
+    """Waits for the source's present snapshot or a later one, which a promotion would give."""
+    names = [row["name"] for row in list_ready_snapshots(source)]
+
+    def find_pulled_name():
+        status = get_mirror(secondary, "scans")
+        return status["last_snapshot"] not in names[:-1] and status["last_snapshot"] in [
+            row["name"] for row in list_ready_snapshots(source)] and status["last_snapshot"]
+
+    name = wait_until(find_pulled_name, f"the pull of {names[-1]}")
+    assert_contents(connect_snapshot(secondary, f"scans/{name}"), expected)
+
+
+def abandon_writer(site, contents, blocks):
+    """Overwrites `blocks`, and returns the new contents and the handle that stays their owner."""
+    handle, result = site.connect("scans"), bytearray(contents)
+    for offset in (block * BLOCK_SIZE for block in blocks):
+        result[offset:offset + BLOCK_SIZE] = data = os.urandom(BLOCK_SIZE)
+        handle.pwrite(data, offset)
+    return bytes(result), handle
+
+
+@pytest.mark.parametrize("kills_commands", [False, True])
+def test_guide_recovers_from_ransomware_and_the_loss_of_a_site(
+    start_cluster, tmp_path, kills_commands
+):
+    first, second = (start_cluster(tls=True, **SITE_OPTIONS) for _ in range(2))
+    (tmp_path / "evac").symlink_to(first.binary.resolve())
+    guide = Procedures(first, second, tmp_path, kills_commands)
+    intact = create_filled_volume(first, "scans", BLOCK_COUNT * BLOCK_SIZE)
+
+    issue, set_policy, _ = list_commands("Backups")
+    for command in (issue, set_policy):
+        guide.run_command(first, command)
+    guide.run_commands("A second site", first, first, second, second, second)
+    second.run("certificates", "issue", "reader", "site-a", "--volume", "scans")
+    guide.placeholders["SNAPSHOT"] = wait_for_new_snapshot(first, "daily")
+    assert_mirrored(first, second, intact)
+    guide.assert_backup(intact)
+
+    encrypted, ransomware = abandon_writer(first, intact, range(BLOCK_COUNT))
+    guide.placeholders["OWNER"] = first.run_json("volume", "show", "scans")["owner"]
+    wait_for_new_snapshot(first, "minutely")
+    assert_mirrored(first, second, encrypted)
+    guide.run_commands("After ransomware", first, first, first, first)
+    del ransomware
+    assert_contents(first.connect("scans"), intact)
+    guide.assert_backup(intact)
+    assert_mirrored(first, second, intact)
+
+    mirrored = change_volume(first, "scans", intact, [1], (2,))
+    wait_for_new_snapshot(first, "minutely")
+    locked_uuids = {row["uuid"] for row in list_ready_snapshots(first) if row["lock_end_time"]}
+    assert_mirrored(first, second, mirrored)
+    assert locked_uuids <= {row["uuid"] for row in list_ready_snapshots(second)
+                            if row["lock_end_time"]}
+    guide.assert_backup(mirrored)
+
+    second.kill_processes("gateway-0")
+    diverged, application = abandon_writer(first, mirrored, [3])
+    first.kill_processes(*first.list_process_names())
+    del application
+    second.start_process("gateway-0")
+    guide.run_commands("After a disaster", second)
+    assert_contents(second.connect("scans"), mirrored)
+    latest = change_volume(second, "scans", mirrored, [4])
+
+    first.start_all()
+    first.wait_until_healthy()
+    *rejoining_commands, unfence = list_commands("Failback")
+    for command in rejoining_commands:
+        guide.run_command(first, command)
+    kept = next(row["name"] for row in list_ready_snapshots(first) if "diverged" in row["name"])
+    assert_contents(connect_snapshot(first, f"scans/{kept}"), diverged)
+    wait_for_new_snapshot(second, "minutely")
+    assert_mirrored(second, first, latest)
+    guide.assert_backup(latest)
+
+    latest = change_volume(second, "scans", latest, [5])
+    guide.placeholders["/etc/evacstore/site-b.toml"] = guide.placeholders[
+        "/etc/evacstore/site-a.toml"]
+    guide.run_commands("A planned switch", second, first, second)
+    guide.run_command(first, unfence)
+    assert_contents(first.connect("scans"), latest)
+    latest = change_volume(first, "scans", latest, [6])
+    wait_for_new_snapshot(first, "minutely")
+    assert_mirrored(first, second, latest)
+    guide.assert_backup(latest)
