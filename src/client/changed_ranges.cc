@@ -73,6 +73,20 @@ ChangedRanges merge_changed_ranges(const ChangedRanges& source_changes,
   return ranges;
 }
 
+ChangedRanges subtract_ranges(const ChangedRanges& ranges, const ChangedRanges& excluded) {
+  ChangedRanges remainder;
+  RangeCursor cursor(excluded);
+  for (const ChangedRange& range : ranges) {
+    const uint64_t range_end = range.offset + range.length;
+    for (uint64_t offset = range.offset, end = 0; offset < range_end; offset = end) {
+      end = range_end;
+      if (cursor.find_range(offset, end) == nullptr)
+        remainder.push_back({offset, end - offset, range.is_zero});
+    }
+  }
+  return remainder;
+}
+
 uint64_t count_data_bytes(const ChangedRanges& ranges) {
   uint64_t byte_count = 0;
   for (const ChangedRange& range : ranges) byte_count += range.is_zero ? 0 : range.length;

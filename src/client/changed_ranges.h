@@ -27,6 +27,9 @@ Task<Result<ChangedRanges>> list_changed_ranges(Volume& volume, Uuid base = {});
 ChangedRanges merge_changed_ranges(const ChangedRanges& source_changes,
                                    const ChangedRanges& target_changes, uint64_t source_size);
 
+/// Returns the parts of `ranges` that are outside of `excluded`.
+ChangedRanges subtract_ranges(const ChangedRanges& ranges, const ChangedRanges& excluded);
+
 /// Returns the length of the ranges that are not known to be zeros.
 uint64_t count_data_bytes(const ChangedRanges& ranges);
 

@@ -1,8 +1,11 @@
 #include "client/volume_transfer.h"
 
+#include <set>
+
 #include "client/paced_writer.h"
 #include "map/snapshot_creation.h"
 #include "map/snapshots.h"
+#include "map/volume_layout.h"
 #include "protocol/client_messages.h"
 #include "protocol/snapshot_messages.h"
 
@@ -50,12 +53,38 @@ Task<Result<void>> wait_until_settled(VolumeClient& client, VolumeRecord volume)
   co_return {};
 }
 
+/// Returns the changes of `target` since its snapshot `base` that a transfer may undo.
+Task<Result<ChangedRanges>> list_target_changes(const TransferTarget& target, Uuid base) {
+  co_return subtract_ranges(EVAC_CO_TRY(co_await list_changed_ranges(*target.volume, base)),
+                            target.kept_ranges);
+}
+
 /// Trims the data that `target` has received since its snapshot `base`.
-Task<Result<void>> trim_changes(Volume& target, Uuid base) {
-  ChangedRanges ranges = EVAC_CO_TRY(co_await list_changed_ranges(target, base));
+Task<Result<void>> trim_changes(const TransferTarget& target, Uuid base) {
+  ChangedRanges ranges = EVAC_CO_TRY(co_await list_target_changes(target, base));
   std::erase_if(ranges, std::mem_fn(&ChangedRange::is_zero));
   for (ChangedRange& range : ranges) range.is_zero = true;
-  co_return co_await copy_ranges(target, target, ranges);
+  co_return co_await copy_ranges(*target.volume, *target.volume, ranges);
+}
+
+/// Returns the ranges that an accepted loss has made unreadable in `snapshot`.
+Task<Result<ChangedRanges>> fetch_lost_ranges(VolumeClient& client, const VolumeRecord& volume,
+                                              const SnapshotRecord& snapshot) {
+  std::set<uint32_t> indices;
+  for (const ExtentLoss& loss : volume.layers.losses) {
+    if (volume.layers.has_loss(snapshot.limit, loss.extent_index))
+      indices.insert(loss.extent_index);
+  }
+  ChangedRanges ranges;
+  if (indices.empty()) co_return ranges;
+  const auto lookup =
+      EVAC_CO_TRY(co_await client.get_controllers().call(OpenVolumeRequest{volume.name, true}));
+  const VolumeLayout layout(lookup.cluster, volume);
+  for (const ByteRange& range :
+       layout.list_byte_ranges({indices.begin(), indices.end()}, snapshot.size_bytes)) {
+    ranges.push_back({range.offset, range.length});
+  }
+  co_return ranges;
 }
 
 }  // namespace
@@ -165,13 +194,12 @@ Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
                          {source.get_size(), record->size_bytes - source.get_size(), true});
   }
   for (bool is_repetition = false;; is_repetition = true) {
-    const ChangedRanges target_changes =
-        EVAC_CO_TRY(co_await list_changed_ranges(*target.volume, base));
+    const ChangedRanges target_changes = EVAC_CO_TRY(co_await list_target_changes(target, base));
     const ChangedRanges ranges = merge_changed_ranges(changes, target_changes, source.get_size());
     const Result<void> result = co_await copy_ranges(source, *target.volume, ranges, progress);
     if (result || result.error().code != ErrorCode::no_space) co_return result;
     // The next attempt rewrites these blocks anyway, and the source can have holes in their place.
-    if (!co_await trim_changes(*target.volume, base) || is_repetition ||
+    if (!co_await trim_changes(target, base) || is_repetition ||
         count_data_bytes(target_changes) == 0) {
       co_return result;
     }
@@ -198,8 +226,9 @@ Task<Result<void>> revert_to_snapshot(
   for (size_t index = 0; index < plan.volumes.size(); ++index) {
     const VolumeRecord& volume = plan.volumes[index];
     const SnapshotRecord& snapshot = plan.snapshots[index];
-    // The volume would stay partial.
-    if (volume.layers.has_loss(snapshot.limit)) {
+    // A volume whose transfer the loss has interrupted has no other way to become complete.
+    if (volume.layers.has_loss(snapshot.limit) &&
+        !(volume.transfer && is_required_snapshot(volume, snapshot.uuid))) {
       co_return make_error(ErrorCode::corrupt,
                            "snapshot '{}/{}' lacks the data that `evac volume accept-loss` or "
                            "`evac disk accept-salvage` has given up; restore a backup, or copy the "
@@ -216,7 +245,9 @@ Task<Result<void>> revert_to_snapshot(
         volume.name + '/' + snapshot.name, {.volume_uuid = snapshot.uuid}));
     TransferTarget target = EVAC_CO_TRY(co_await begin_transfer(
         client, volume, {.source = snapshot.uuid, .command = plan.command}));
-    needs_snapshot |= !plan.result_name.empty() && !is_current_snapshot(target.record, snapshot);
+    target.kept_ranges = EVAC_CO_TRY(co_await fetch_lost_ranges(client, volume, snapshot));
+    needs_snapshot |= !plan.result_name.empty() && (!is_current_snapshot(target.record, snapshot) ||
+                                                    !target.kept_ranges.empty());
     transfers.emplace_back(std::move(source), std::move(target));
   }
   Result<void> result;

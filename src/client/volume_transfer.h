@@ -28,6 +28,8 @@ Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRang
 struct TransferTarget {
   VolumeRecord record;
   std::shared_ptr<Volume> volume;
+  /// copy_changes leaves the target's own changes in these ranges.
+  ChangedRanges kept_ranges;
 };
 
 /// The request fails if the volume has an owner, or has had a writer since `observed`. It has a new
@@ -68,8 +70,9 @@ struct RevertPlan {
   std::string group;
 };
 
-/// All volumes are partial before the first one changes. `make_progress` receives the name of each,
-/// and can be empty.
+/// Refuses a damaged snapshot, unless the revert to it was interrupted or is that of a promotion.
+/// The volume then keeps what it has in the lost extents. All volumes are partial before the first
+/// one changes. `make_progress` receives the name of each, and can be empty.
 Task<Result<void>> revert_to_snapshot(
     VolumeClient& client, RevertPlan plan,
     std::function<TransferProgress(const std::string&)> make_progress);

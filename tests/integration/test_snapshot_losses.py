@@ -7,8 +7,10 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE, KIB, MIB
 from harness.polling import wait_until
+from mirror_sites import wait_for_pull
 from snapshot_data import change_volume, connect_snapshot, get_error
-from test_mirroring import SMALL_CLUSTER, wait_for_pull
+from test_backup import interrupt_transfer
+from test_mirroring import SMALL_CLUSTER
 from volume_data import assert_contents, create_filled_volume
 
 
@@ -43,18 +45,44 @@ def salvage_two_members(cluster):
     return contents, salvaged, absent
 
 
+def lose_first_extent(cluster):
+    """Returns the ranges whose loss has been accepted."""
+    disk_ids = cluster.locate_block("scans", 0)["disks"]
+    cluster.kill_processes(*(cluster.get_disk(disk_id)["server"] for disk_id in disk_ids))
+    for disk_id in disk_ids:
+        cluster.wait_for_disk_state(disk_id, "offline")
+    cluster.run("disk", "fail", "--force", *disk_ids)
+    return cluster.run_json("volume", "accept-loss", "scans")
+
+
+def test_revert_that_a_loss_has_interrupted_reverts_the_other_ranges(start_cluster):
+    cluster = start_cluster(disks_per_server=1)
+    expected = bytearray(create_filled_volume(cluster, "scans", 16 * MIB))
+    cluster.run("snapshot", "create", "scans/good")
+    change_volume(cluster, "scans", expected, list(range(0, 256, 2)))
+    interrupt_transfer(cluster, "scans", "volume", "revert", "scans", "good")
+    for lost in lose_first_extent(cluster):
+        expected[lost["offset"]:lost["offset"] + lost["length"]] = bytes(lost["length"])
+    assert "can be used again" in get_error(cluster, "volume", "revert", "scans", "good")
+    assert_contents(cluster.connect("scans"), bytes(expected))
+
+
+def test_forced_promotion_reports_a_damaged_snapshot(start_cluster):
+    cluster = start_cluster(disks_per_server=1)
+    create_filled_volume(cluster, "scans", MIB)
+    cluster.run("mirror", "demote", "scans")
+    lose_first_extent(cluster)
+    assert "only outside" in get_error(cluster, "mirror", "promote", "scans", "--force")
+    assert cluster.run_json("mirror", "status", "scans")[0]["role"] == "primary"
+
+
 def test_secondary_that_has_lost_an_extent_is_promoted_only_after_another_pull(start_cluster):
     first, second = start_cluster(**SMALL_CLUSTER), start_cluster(disks_per_server=1)
     contents = create_filled_volume(first, "scans", MIB)
     first.run("mirror", "demote", "scans")
     second.run("mirror", "start", "scans", "--from", first.path)
     wait_for_pull(second, "scans", first.run_json("snapshot", "list")[-1]["name"])
-    disk_ids = second.locate_block("scans", 0)["disks"]
-    second.kill_processes(*(second.get_disk(disk_id)["server"] for disk_id in disk_ids))
-    for disk_id in disk_ids:
-        second.wait_for_disk_state(disk_id, "offline")
-    second.run("disk", "fail", "--force", *disk_ids)
-    second.run("volume", "accept-loss", "scans")
+    lose_first_extent(second)
     assert [row["state"] for row in second.run_json("snapshot", "list")] == ["damaged"]
     assert "has lost data" in get_error(second, "mirror", "promote", "scans")
     first.run("mirror", "promote", "scans", "--force")

@@ -404,6 +404,8 @@ Result<void> promote_mirror(Invocation& invocation, ClusterSession& session,
     if (!release)
       print_diagnostic("evac: warning: the source keeps a hold: {}\n", release.error().message);
   }
+  for (const VolumeRecord& volume : promoted)
+    EVAC_TRY(check_fully_reverted(volume, volume.mirror.last_snapshot));
   const VolumeRecord& first = promoted.front();
   const SnapshotRecord* last = find_snapshot(first, first.mirror.last_snapshot);
   print_result(

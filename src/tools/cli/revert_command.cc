@@ -113,6 +113,8 @@ Result<void> revert_volumes(Invocation& invocation, ClusterSession& session,
     });
   }));
   for (SnapshotHolder& holder : holders) EVAC_TRY(session.get_loop().run(holder.release_all()));
+  for (size_t index = 0; index < volumes.size(); ++index)
+    EVAC_TRY(check_fully_reverted(volumes[index], plan.snapshots[index].uuid));
   const std::string result_name = EVAC_TRY(fetch_result_name(session, options.name, plan));
   print_result(invocation,
                {{"volumes", names},

@@ -79,6 +79,16 @@ Result<std::string> keep_replaced_contents(ClusterSession& session, const std::s
   return snapshot_name;
 }
 
+Result<void> check_fully_reverted(const VolumeRecord& volume, Uuid uuid) {
+  const SnapshotRecord* snapshot = find_snapshot(volume, uuid);
+  if (snapshot == nullptr || !volume.layers.has_loss(snapshot->limit)) return {};
+  return make_error(
+      ErrorCode::corrupt,
+      "volume '{}' can be used again, but has the contents of '{}' only outside the "
+      "ranges that `evac volume accept-loss` or `evac disk accept-salvage` has given up",
+      volume.name, snapshot->name);
+}
+
 std::string describe_fenced_owners(std::span<const VolumeRecord> volumes) {
   std::string text;
   for (const VolumeRecord& volume : volumes) {

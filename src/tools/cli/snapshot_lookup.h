@@ -47,6 +47,8 @@ Result<std::string> keep_replaced_contents(ClusterSession& session, const std::s
                                            std::span<const VolumeRecord> volumes,
                                            std::vector<std::string> names, std::string_view prefix);
 
+/// Fails if an accepted loss has damaged the snapshot `uuid`, to which `volume` has been reverted.
+Result<void> check_fully_reverted(const VolumeRecord& volume, Uuid uuid);
 /// Returns a line, after a line break, for each host that is fenced from one of `volumes`.
 std::string describe_fenced_owners(std::span<const VolumeRecord> volumes);
 
