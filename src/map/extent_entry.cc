@@ -74,6 +74,7 @@ ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk
   entry.former_holders = former_holders;
   entry.member_changes = member_changes;
   entry.omitted_members = omitted_members;
+  entry.is_merging = is_merging;
   entry.unknown_fields = unknown_fields;
   if (target != current) entry.synchronized_members = synchronized_members;
   const DiskList members = get_members();

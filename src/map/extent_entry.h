@@ -139,6 +139,9 @@ struct ExtentEntry {
   DiskId omitted_member = DiskId::none;
   /// Every `omitted_member` since the last cutover.
   std::vector<DiskId> omitted_members;
+  /// A rebuild has added copy sets to `retained` whose versions `current` can lack, so `current` is
+  /// a witness of no other set. The next cutover clears it.
+  bool is_merging = false;
   UnknownFields unknown_fields;
 };
 

@@ -27,9 +27,11 @@ bool SynchronizationQuorum::has_witness(const DiskList& copy_set,
   const auto has_lost_nothing = [&](DiskId disk) {
     return is_reliable(disk) && (find_answer(disk)->is_verified || find_answer(disk)->is_joining);
   };
-  // At most one unverified member was rolled back, and a saved version is on two of `current`.
+  // A saved version is on two of `current`, unless another history has saved it.
+  const size_t current_count = entry.is_merging ? 0 : count_reliable(entry.current);
+  // At most one unverified member was rolled back.
   if (std::ranges::any_of(copy_set, has_lost_nothing) || count_reliable(copy_set) >= kMajority ||
-      count_reliable(entry.current) == kReplicaCount) {
+      current_count == kReplicaCount) {
     return true;
   }
   if (!list_absent_disks(copy_set, DiskPresence::offline, get_presence).empty()) return false;
@@ -39,9 +41,8 @@ bool SynchronizationQuorum::has_witness(const DiskList& copy_set,
     return copy_set.size() < kReplicaCount && count_reliable(entry.current) > 0 &&
            list_absent_disks(copy_set, DiskPresence::failed, get_presence).empty();
   }
-  return count_reliable(entry.current) >= kMajority ||
-         (std::ranges::equal(copy_set, entry.current) &&
-          count_reliable(entry.synchronized_members) > 0);
+  return current_count >= kMajority || (std::ranges::equal(copy_set, entry.current) &&
+                                        count_reliable(entry.synchronized_members) > 0);
 }
 
 bool SynchronizationQuorum::can_synchronize(const PresenceLookup& get_presence) const {

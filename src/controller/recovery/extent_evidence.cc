@@ -6,19 +6,11 @@
 namespace evac {
 namespace {
 
-/// Makes each of `holders` a member. The replicas start unverified, so they synchronize with all
-/// members before they count toward a read.
-void add_members(ExtentEntry& entry, const DiskList& holders) {
-  for (const DiskId disk : holders) {
-    if (entry.has_member(disk)) continue;
-    ReplicaSet disks = entry.current;
-    std::ranges::sort(disks, {},
-                      [&](DiskId id) { return std::pair(!contains_disk(holders, id), id); });
-    disks.back() = disk;
-    std::ranges::sort(disks);
-    entry.retained.push_back(disks);
-    if (!entry.next) entry.next = entry.current;
-  }
+/// Makes every synchronization until the next cutover wait for a witness of `disks`.
+void add_merged_set(ExtentEntry& entry, const ReplicaSet& disks) {
+  if (!entry.next) entry.next = entry.current;
+  entry.is_merging = true;
+  if (std::ranges::count(entry.get_copy_sets(), disks) == 0) entry.retained.push_back(disks);
 }
 
 ReplicaSet fill_replica_set(DiskTable& table, const DiskList& holders) {
@@ -204,6 +196,55 @@ void ExtentEvidence::set_origins(const Context& context, const DiskList& holders
   }
 }
 
+bool ExtentEvidence::needs_merge(const Context& context, const ExtentEntry& latest,
+                                 const Claim& claim) const {
+  if (!is_holder(context, claim)) return false;
+  return !latest.has_member(context.source_ids[claim.source_index]) ||
+         (claim.has_data && find_entry(claim) != nullptr && !is_included(context, latest, claim));
+}
+
+bool ExtentEvidence::can_answer_for(const Context& context, const ExtentEntry& latest,
+                                    const ReplicaSet& copy_set, DiskId id) const {
+  const DiskTable::Disk& disk = context.table.get_disk(id);
+  if (context.reused_ids.contains(id)) return false;
+  if (!disk.is_present) {
+    return disk.record.presence != DiskPresence::removed &&
+           latest.get_join_epoch(id) == Epoch::none;
+  }
+  return std::ranges::any_of(claims_, [&](const Claim& claim) {
+    const ExtentEntry* stored = find_entry(claim);
+    return context.source_ids[claim.source_index] == id && stored != nullptr &&
+           std::ranges::count(stored->get_copy_sets(), copy_set) > 0 &&
+           needs_merge(context, latest, claim);
+  });
+}
+
+/// The other members of the holder's sets become members too, so that they keep their copies until
+/// the cutover, and can replace a holder that fails before it.
+void ExtentEvidence::add_merged_sets(const Context& context, const ExtentEntry& latest,
+                                     const Claim& claim, ExtentEntry& entry) const {
+  const DiskId holder = context.source_ids[claim.source_index];
+  const ExtentEntry* stored = find_entry(claim);
+  if (stored == nullptr || !stored->has_member(holder)) {
+    return add_merged_set(entry, fill_replica_set(context.table, {holder}));
+  }
+  for (const ReplicaSet& copy_set : stored->get_copy_sets()) {
+    if (!contains_disk(copy_set, holder)) continue;
+    DiskList disks;
+    for (const DiskId disk : copy_set) {
+      if (disk != holder && !can_answer_for(context, latest, copy_set, disk)) continue;
+      disks.push_back(disk);
+      // An absent disk can still have a copy from before its join.
+      const ReplicaJoin join = stored->get_join(disk);
+      if (!context.table.get_disk(disk).is_present && !entry.has_member(disk) &&
+          join.epoch != Epoch::none && entry.get_join_epoch(disk) == Epoch::none) {
+        entry.joins.push_back({disk, join.epoch, join.revision});
+      }
+    }
+    add_merged_set(entry, fill_replica_set(context.table, disks));
+  }
+}
+
 ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
                                           const ExtentEntry* previous) const {
   DiskTable& table = context.table;
@@ -268,12 +309,24 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
     });
   }
   if (latest == nullptr || !is_confirmed) {
+    const bool has_equal_copies =
+        holders.size() <= kReplicaCount &&
+        (latest == nullptr || (entries_.size() == 1 && !latest->is_moving()));
     holders.insert(holders.end(), absent_holders.begin(), absent_holders.end());
     entry.current = fill_replica_set(table, holders);
     entry.next.reset();
     entry.retained.clear();
     entry.omitted_member = DiskId::none;
     entry.omitted_members.clear();
+    entry.is_merging = false;
+    for (const DiskId disk : holders) {
+      if (has_equal_copies && entry.has_member(disk)) continue;
+      add_merged_set(entry, fill_replica_set(table, {disk}));
+    }
+  } else {
+    for (const Claim& claim : claims_) {
+      if (needs_merge(context, *latest, claim)) add_merged_sets(context, *latest, claim, entry);
+    }
   }
   entry.evicted.clear();
   entry.synchronized_members.clear();
@@ -281,7 +334,6 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
     if (stored.fence.version > entry.fence.version) entry.fence = stored.fence;
   }
   entry.is_unconfirmed = !is_confirmed;
-  add_members(entry, holders);
   return entry;
 }
 

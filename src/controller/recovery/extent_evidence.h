@@ -81,6 +81,14 @@ class ExtentEvidence {
   bool is_superseded(const Context& context, const Claim& claim) const;
   bool is_holder(const Context& context, const Claim& claim) const;
   void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;
+  /// True if `claim` is of a holder whose versions the copy sets of `latest` can lack.
+  bool needs_merge(const Context& context, const ExtentEntry& latest, const Claim& claim) const;
+  /// True if the disk `id` can be a witness of `copy_set`, which is of an entry that is merged into
+  /// `latest`.
+  bool can_answer_for(const Context& context, const ExtentEntry& latest, const ReplicaSet& copy_set,
+                      DiskId id) const;
+  void add_merged_sets(const Context& context, const ExtentEntry& latest, const Claim& claim,
+                       ExtentEntry& entry) const;
 
   /// The distinct entries of the claims. Usually all disks have the same.
   boost::container::small_vector<ExtentEntry, 1> entries_;

@@ -30,7 +30,8 @@ Result<void> check_volume(const MapState& state, VolumeId id,
 bool is_lost(const MapState& state, const ExtentEntry& entry) {
   const auto is_lost_disk = [&](DiskId disk) { return state.find_disk(disk)->is_lost(); };
   return !entry.is_unconfirmed &&
-         std::cmp_greater_equal(std::ranges::count_if(entry.current, is_lost_disk), kMajority) &&
+         (entry.is_merging ||
+          std::cmp_greater_equal(std::ranges::count_if(entry.current, is_lost_disk), kMajority)) &&
          std::ranges::any_of(entry.get_saving_sets(), [&](const DiskList& disks) {
            return std::ranges::all_of(disks, is_lost_disk) &&
                   (!std::ranges::equal(disks, entry.current) ||
