@@ -195,5 +195,38 @@ TEST(ExtentHistoryTest, LongestAdmittedHistoryFitsIntoOneMessage) {
   EXPECT_LT(encode_value(table).size(), kMaximumBodySize);
 }
 
+TEST_F(SnapshotRetentionTest, ImageWithAHigherClusterTimeShortensNoLock) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("volume", 1, 1));
+    co_await sleep_for(2min);
+    const MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await rebuild_map());
+    EVAC_CO_TRY(co_await take_snapshot("volume", "locked", {.lock_duration = 1min}));
+    replace_map(image);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(co_await delete_snapshot("locked"));
+    co_await sleep_for(2min);
+    EXPECT_TRUE(co_await delete_snapshot("locked"));
+    co_return {};
+  });
+}
+
+TEST_F(SnapshotRetentionTest, ReturningDisksWithAHigherClusterTimeShortenNoLock) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("volume", 1, 1)).id;
+    co_await sleep_for(2s);
+    const std::vector<Machine*> members = stop_members({id, 0});
+    EVAC_CO_TRY(co_await commit_change(encode_record(kClusterTimeKey, Duration(10h))));
+    EVAC_CO_TRY(co_await rebuild_from(members));
+    EVAC_CO_TRY(co_await fill_volume("volume", 2, 1));
+    EVAC_CO_TRY(co_await take_snapshot("volume", "locked", {.lock_duration = 1h}));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EXPECT_FALSE(co_await delete_snapshot("locked"));
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::snapshot_retention_test

@@ -89,6 +89,10 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
   common_records.erase(std::string(kClusterKey));
   common_records[std::string(kVolumeCounterKey)] =
       *encode_record("", plan.cluster.last_recovered_volume).value;
+  // A changed value makes every present disk store it with a revision of this history.
+  const Duration cluster_time =
+      evidence.find_common_record<Duration>(kClusterTimeKey).value_or(0s) + 1ms;
+  common_records[std::string(kClusterTimeKey)] = *encode_record("", cluster_time).value;
 
   const auto is_present = [&](DiskId disk) { return plan.table.get_disk(disk).is_present; };
   LoopSlicer slicer(kExtentsPerRound);

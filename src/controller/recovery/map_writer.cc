@@ -108,7 +108,9 @@ Task<Result<void>> commit_rebuild(MapCache& cache, MapPlan plan, Revision cluste
   EVAC_CO_TRY(co_await commit_changes(plan.pages, kConcurrentTransactions));
   EVAC_CO_TRY(co_await commit_changes(plan.volumes, kConcurrentTransactions));
 
+  // The leader's cluster time can be that of another history than the locks on the disks.
   std::vector<KeyValue> last_changes = {encode_record(kClusterKey, plan.cluster),
+                                        {std::string(kLeaderKey)},
                                         encode_timeline(get_random().draw_uuid())};
   for (size_t offset = 0; cache.get_state().find_stored_value(make_backup_key(offset)) != nullptr;
        offset += kBackupPartSize) {
