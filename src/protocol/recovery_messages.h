@@ -96,6 +96,8 @@ struct DiskInventory {
   std::vector<ExtentHolding> extents;
   /// The disk has lost its journal, so it can lack writes and hold blocks that were freed.
   bool is_salvaged = false;
+  /// See UnstoredRecords::is_space_low.
+  bool is_record_space_low = false;
 };
 
 /// Served by a storage shard, also for a disk whose registration is pending.

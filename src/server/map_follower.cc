@@ -77,6 +77,7 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
     disk->mirror.extend_heartbeat(request);
     request.disks.push_back(make_disk_report(*disk, includes_health));
     request.disks.back().uncommitted_revision = disk->mirror.get_uncommitted_revision();
+    request.disks.back().unstored_records = disk->mirror.list_unstored_records();
     if (disk->is_loaded) continue;
     request.needs_snapshot = true;
     request.revision = std::max(request.revision, disk->start_revision);

@@ -24,6 +24,10 @@ constexpr Duration kSnapshotRetryInterval = 2s;
 constexpr Duration kCommitRetryInterval = 100ms;
 /// With less free space, another snapshot would store nothing more.
 constexpr uint64_t kMinimumFreeBytes = 2 * kKiB;
+/// This much free space holds the growth of all records that are changing at one time.
+constexpr uint64_t kAmpleFreeBytes = kMiB;
+/// The records of volumes may take this many times the space that is free or holds entries.
+constexpr uint64_t kMaximumVolumeSpaceRatio = 3;
 
 struct StoredCopy {
   Revision revision = Revision::none;
@@ -77,6 +81,21 @@ VolumeRecord find_created_volume(const BlockStore& store, VolumeId volume) {
 bool has_missed_growth(const VolumeRecord& volume, const VolumeRecord& stored) {
   return stored.creation_id == volume.creation_id && stored.size_bytes > volume.size_bytes &&
          stored.state != VolumeState::creating && volume.state != VolumeState::deleting;
+}
+
+bool is_record_space_low(const BlockStore& store) {
+  uint64_t available_bytes = store.get_records().get_free_bytes();
+  if (available_bytes >= kAmpleFreeBytes) return false;
+  uint64_t volume_bytes = 0;
+  for (const auto& [key, value] : list_records(store, make_copy_key(kVolumePrefix))) {
+    volume_bytes += key.size() + value.size();
+  }
+  const auto is_low = [&] { return volume_bytes > kMaximumVolumeSpaceRatio * available_bytes; };
+  for (const auto& [key, value] : list_records(store, kEntryPrefix)) {
+    if (!is_low()) break;
+    available_bytes += key.size() + value.size();
+  }
+  return is_low();
 }
 
 }  // namespace
@@ -203,6 +222,7 @@ void MapMirror::apply_records(const RecordUpdate& update) {
   for (const VolumeId volume : std::exchange(emptied_volumes_, {})) {
     if (has_volume(volume)) continue;
     missed_volumes_.erase(volume);
+    refused_keys_.erase(make_volume_key(volume));
     store_.get_records().erase_record(make_copy_key(make_volume_key(volume)));
   }
   const DiskGrouping grouping{std::max(update.disk_group_count, 1U), update.has_shuffled_groups};
@@ -217,6 +237,7 @@ void MapMirror::apply_records(const RecordUpdate& update) {
   for (const RecordCopy& copy : update.records) {
     if (!is_needed(copy.key)) continue;
     missed_keys_.erase(copy.key);
+    refused_keys_.erase(copy.key);
     const std::string key = make_copy_key(copy.key);
     const std::optional<StoredCopy> stored = find_record<StoredCopy>(store_, key);
     if (stored && stored->value == copy.value) continue;
@@ -225,10 +246,14 @@ void MapMirror::apply_records(const RecordUpdate& update) {
       missed_keys_.insert(copy.key);
       continue;
     }
-    put_record(key, encode_value(StoredCopy{copy.revision, copy.value}));
+    if (!put_record(key, encode_value(StoredCopy{copy.revision, copy.value}))) {
+      refused_keys_.insert(copy.key);
+      refusal_free_bytes_ = store_.get_records().get_free_bytes();
+    }
     is_commit_urgent_ |= stored || !copy.key.starts_with(kVolumePrefix);
   }
   if (!is_regrouped) return;
+  std::erase_if(refused_keys_, std::not_fn(is_needed));
   std::vector<std::string> unneeded_keys;
   for (const auto& [key, value] : list_records(store_, kCopyPrefix)) {
     if (!is_needed(key.substr(kCopyPrefix.size()))) unneeded_keys.push_back(key);
@@ -280,12 +305,12 @@ bool MapMirror::has_volume(VolumeId volume) const {
   return first != extents_.end() && first->volume == volume;
 }
 
-void MapMirror::put_record(const std::string& key, const std::string& value) {
+bool MapMirror::put_record(const std::string& key, const std::string& value) {
   const RecordStore::Records& records = store_.get_records().list_records();
   const auto stored = records.find(key);
-  if (!is_enabled_ || (stored != records.end() && stored->second == value)) return;
+  if (!is_enabled_ || (stored != records.end() && stored->second == value)) return true;
   store_position();
-  put_with_eviction(key, value);
+  return put_with_eviction(key, value);
 }
 
 /// A missing entry makes at worst its own extent unconfirmed, so entries yield to other records.
@@ -326,6 +351,23 @@ Revision MapMirror::get_uncommitted_revision() const {
   return committing_revision_ != Revision::none ? committing_revision_ : queued_revision_;
 }
 
+UnstoredRecords MapMirror::list_unstored_records() const {
+  UnstoredRecords records{.is_space_low = is_record_space_low(store_)};
+  const auto add_volume = [&](VolumeId volume) {
+    records.has_unlisted_volume = records.volumes.size() == UnstoredRecords::kMaximumListedVolumes;
+    if (!records.has_unlisted_volume) records.volumes.push_back(volume);
+  };
+  std::ranges::for_each(missed_volumes_, add_volume);
+  for (const std::string& key : refused_keys_) {
+    if (key.starts_with(kVolumePrefix)) {
+      add_volume(parse_volume_key(key).value_or(VolumeId::none));
+    } else {
+      records.has_common_record = true;
+    }
+  }
+  return records;
+}
+
 Task<Result<void>> MapMirror::commit_entries() {
   const uint64_t transition_count = stored_transition_count_;
   if (durable_transition_count_ == transition_count) co_return {};
@@ -339,8 +381,10 @@ void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
   report.missed_record_count += missed_volumes_.size() + missed_keys_.size();
   if (is_enabled_ && !is_complete_ && !store_.has_failed()) {
     ++report.undescribed_disk_count;
-    request.needs_snapshot |= get_now() >= next_snapshot_time_ &&
-                              store_.get_records().get_free_bytes() >= kMinimumFreeBytes;
+    const uint64_t free_bytes = store_.get_records().get_free_bytes();
+    const bool may_store_more = free_bytes >= kMinimumFreeBytes ||
+                                (!refused_keys_.empty() && free_bytes > refusal_free_bytes_);
+    request.needs_snapshot |= get_now() >= next_snapshot_time_ && may_store_more;
   }
   const size_t count = std::min(unassigned_extents_.size(), kMaximumReportedExtents);
   auto next = unassigned_extents_.upper_bound(report_cursor_);
@@ -371,6 +415,7 @@ Result<DiskInventory> read_inventory(const BlockStore& store) {
   DiskInventory inventory{registration.recorded_id, registration.map_revision,
                           store.get_records().list_records().contains(kDescribedKey)};
   inventory.is_salvaged = store.is_salvaged();
+  inventory.is_record_space_low = is_record_space_low(store);
   for (const auto& [key, value] : list_records(store, kCopyPrefix)) {
     StoredCopy copy = EVAC_TRY(decode_value<StoredCopy>(value));
     inventory.records.push_back(

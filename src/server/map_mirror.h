@@ -46,6 +46,7 @@ class MapMirror {
   void extend_heartbeat(HeartbeatRequest& request);
   /// Returns DiskReport::uncommitted_revision.
   Revision get_uncommitted_revision() const;
+  UnstoredRecords list_unstored_records() const;
 
  private:
   /// Returns true if `update` takes its extent from the disk.
@@ -53,7 +54,8 @@ class MapMirror {
   void apply_records(const RecordUpdate& update);
   bool keeps_volume_copy(const RecordCopy& copy);
   bool has_volume(VolumeId volume) const;
-  void put_record(const std::string& key, const std::string& value);
+  /// Returns false if the disk does not store `value`.
+  bool put_record(const std::string& key, const std::string& value);
   bool put_with_eviction(const std::string& key, const std::string& value);
   void store_position();
   Task<void> commit_urgent_records();
@@ -73,6 +75,10 @@ class MapMirror {
   /// The map keys of the stored revocations that the map lacks, and of the stored settings and disk
   /// records with a command that it lacks.
   std::set<std::string> missed_keys_;
+  /// The map keys whose latest value the record space has refused.
+  std::set<std::string> refused_keys_;
+  /// The free record space after the latest such refusal.
+  uint64_t refusal_free_bytes_ = 0;
   /// The next update erases their records, so that data is never durable without its volume's.
   std::vector<VolumeId> emptied_volumes_;
   /// Where the next heartbeat continues in `unassigned_extents_`.

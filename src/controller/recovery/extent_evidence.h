@@ -1,11 +1,14 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 #include "controller/recovery/disk_table.h"
 #include "protocol/recovery_messages.h"
 
 namespace evac {
+
+using SealedEnds = boost::unordered_flat_map<uint32_t, Layer>;
 
 /// What the present disks hold of one extent. docs/reference/map-format.md states the rules.
 class ExtentEvidence {

@@ -1,6 +1,7 @@
 #include "controller/recovery/map_evidence.h"
 
 #include "map/command_lineage.h"
+#include "map/snapshot_creation.h"
 
 namespace evac {
 namespace {
@@ -20,13 +21,21 @@ bool knows_only_interim_map(const DiskInventory& inventory, Uuid cluster_id) {
   return cluster && cluster->id != cluster_id;
 }
 
-Result<void> add_volume_copy(VolumeEvidence& volume, RecordCopy copy) {
+Result<void> add_volume_copy(VolumeEvidence& volume, RecordCopy copy,
+                             std::optional<uint32_t> source_index) {
+  const auto add_source = [&](const VolumeRecord& stored) {
+    if (!source_index) return;
+    volume.sealed_ends[*source_index] =
+        has_pending_boundary(stored) ? stored.layers.boundaries.back().limit : stored.layers.head;
+  };
   RecordCopy& latest = volume.latest_copy;
-  if (copy.value == latest.value) {
+  if (volume.record && copy.value == latest.value) {
     latest.revision = std::max(latest.revision, copy.revision);
+    add_source(*volume.record);
     return {};
   }
   VolumeRecord record = EVAC_TRY(decode_record<VolumeRecord>(copy.value));
+  add_source(record);
   VolumeRecord other = volume.record.value_or(record);
   if (record.is_layout_unknown && !other.is_layout_unknown) return {};
   if (other.is_layout_unknown && !record.is_layout_unknown) {
@@ -56,12 +65,13 @@ Result<void> add_volume_copy(VolumeEvidence& volume, RecordCopy copy) {
   return {};
 }
 
-Result<void> add_copy(MapEvidence& evidence, RecordCopy copy) {
+Result<void> add_copy(MapEvidence& evidence, RecordCopy copy,
+                      std::optional<uint32_t> source_index) {
   if (copy.key.starts_with(kDiskPrefix)) {
     evidence.disks.add_copy(EVAC_TRY(decode_record<DiskCopy>(copy.value)), copy.revision);
   } else if (copy.key.starts_with(kVolumePrefix)) {
     const VolumeId id = EVAC_TRY(parse_volume_key(copy.key));
-    return add_volume_copy(evidence.volumes[id], std::move(copy));
+    return add_volume_copy(evidence.volumes[id], std::move(copy), source_index);
   } else if (is_copied_to_all_disks(copy.key)) {
     if (copy.key.starts_with(kPurgePrefix)) {
       Revision& revision = evidence.purges[EVAC_TRY(decode_record<Uuid>(copy.value))];
@@ -123,7 +133,10 @@ Result<void> MapEvidence::add_inventory(const DiskRecord& disk, DiskInventory in
   if (!inventory.is_described && !inventory.extents.empty()) undescribed_disks.push_back(disk);
   disks.add_present_disk(disk, inventory.id);
   highest_revision = std::max(highest_revision, inventory.map_revision);
-  for (RecordCopy& copy : inventory.records) EVAC_TRY(add_copy(*this, std::move(copy)));
+  is_record_space_low |= inventory.is_record_space_low;
+  for (RecordCopy& copy : inventory.records) {
+    EVAC_TRY(add_copy(*this, std::move(copy), source_index));
+  }
   for (ExtentHolding& holding : inventory.extents) {
     if (holding.entry) {
       last_member = std::max(last_member, std::ranges::max(holding.entry->get_members()));
@@ -148,10 +161,19 @@ void MapEvidence::add_backup(const MapBackup& backup) {
   if (lacks_records) {
     for (const DiskRecord& record : backup.disks) disks.add_copy({record}, Revision::none);
   }
+  const auto cluster = find_common_record<ClusterRecord>(kClusterKey);
+  const bool may_be_unstored =
+      is_record_space_low && cluster && cluster->revision_base == backup.cluster.revision_base;
   for (const VolumeRecord& record : backup.volumes) {
     if (!lacks_records && !volumes.contains(record.id)) continue;
-    std::optional<VolumeRecord>& known = volumes[record.id].record;
-    if (!known || known->is_layout_unknown) known = record;
+    VolumeEvidence& found = volumes[record.id];
+    if (!found.record || found.record->is_layout_unknown) {
+      found.record = record;
+    } else if (may_be_unstored && record.creation_id == found.record->creation_id &&
+               backup.revision > found.latest_copy.revision) {
+      found.record = record;
+      found.latest_copy.revision = backup.revision;
+    }
   }
 }
 

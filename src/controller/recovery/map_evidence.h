@@ -12,6 +12,8 @@ struct VolumeEvidence {
   RecordCopy latest_copy;
   /// The other distinct copies, by revision.
   std::map<Revision, VolumeRecord> earlier_records;
+  /// For each source with a copy, by index: the layers below this one were sealed in that copy.
+  SealedEnds sealed_ends;
   /// A holder stores records, so the volume can be striped.
   bool has_described_holder = false;
   /// By extent index.
@@ -27,7 +29,7 @@ struct MapEvidence {
                                                        CopyRanking ranking = {});
 
   Result<void> add_inventory(const DiskRecord& disk, DiskInventory inventory);
-  /// Adds the records of `backup` that no disk has a copy of.
+  /// Adds the records of `backup` that no disk has a copy of, or has had space for.
   void add_backup(const MapBackup& backup);
 
   template <typename Record>
@@ -49,6 +51,7 @@ struct MapEvidence {
   /// The highest revision of each purge record, by the volume's creation id.
   std::map<Uuid, Revision> purges;
   Revision highest_revision = Revision::none;
+  bool is_record_space_low = false;
   /// The highest disk id in any entry.
   DiskId last_member = DiskId::none;
 };

@@ -19,6 +19,22 @@ uint32_t count_data_extents(const VolumeEvidence& found) {
   return extent_count;
 }
 
+/// Returns the extents whose holders store neither an entry nor the volume's record. Those copies
+/// are from a salvage, which can have been accepted while the map lacked the volume. A full record
+/// space evicts only entries.
+std::set<uint32_t> list_salvaged_extents(const VolumeEvidence& found) {
+  std::set<uint32_t> indices;
+  for (const auto& [index, extent] : found.extents) {
+    if (extent->has_entry()) continue;
+    bool has_record = false;
+    extent->visit_data_holders([&](uint32_t source_index, const ExtentEntry* /*entry*/) {
+      has_record |= found.sealed_ends.contains(source_index);
+    });
+    if (!has_record) indices.insert(index);
+  }
+  return indices;
+}
+
 /// Includes the copies that have lost by rank, which therefore never count as missed changes.
 Revision find_highest_revision(const VolumeEvidence& found) {
   Revision highest = CopyRanking::get_revision(found.latest_copy.revision);
@@ -136,12 +152,8 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
     volume.is_layout_unknown = found.has_described_holder;
   }
   merge_missed_changes(volume, found);
-  // Such copies are from a salvage, which can have been accepted while the map lacked the volume.
-  for (uint32_t index = 0; !volume.layers.boundaries.empty() && index < count_extents(volume);
-       ++index) {
-    const auto extent = found.extents.find(index);
-    if (extent != found.extents.end() && !extent->second->has_entry())
-      volume.layers.record_loss(index);
+  for (const auto index : list_salvaged_extents(found)) {
+    if (index < count_extents(volume)) volume.layers.record_loss(index);
   }
   volume.rebuilds.preceding_claim = get_owner_generation(volume);
   if (!context_.has_missing_disk) {

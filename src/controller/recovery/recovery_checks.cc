@@ -152,8 +152,8 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,
          fmt::format("{} disks do not store all their records of the map, so it cannot be rebuilt "
                      "from the disks alone",
                      census.undescribed_disk_count),
-         "Keep a current `evac map backup`. If the check remains, add disks, "
-         "because the present ones have too many extents for their size."});
+         "Keep a current `evac map backup`. If the check remains, add disks or delete snapshots, "
+         "because the present disks have too many extents or snapshots for their size."});
   }
 }
 

@@ -42,14 +42,20 @@ struct StorageProgress {
   /// Those that have stored the revision.
   std::set<uint32_t> servers;
   std::vector<std::shared_ptr<ShardSession>> awaited_sessions;
+  /// One that has received the record, but does not store it.
+  DiskId refusing_disk = DiskId::none;
 };
 
 void update_progress(StorageProgress& progress, const Fleet& fleet,
-                     const std::vector<DiskId>& holders, Revision revision) {
+                     const std::vector<DiskId>& holders, Revision revision,
+                     std::optional<VolumeId> record) {
   progress.awaited_sessions.clear();
+  progress.refusing_disk = DiskId::none;
   for (const DiskId id : holders) {
     const FleetDisk& disk = fleet.get_disk(id);
-    if (has_stored(disk, revision)) {
+    if (record && disk.report.unstored_records.includes_record(*record)) {
+      progress.refusing_disk = id;
+    } else if (has_stored(disk, revision)) {
       progress.servers.insert(disk.server_number);
     } else if (fleet.is_readable(disk)) {
       progress.awaited_sessions.push_back(disk.session);
@@ -57,9 +63,11 @@ void update_progress(StorageProgress& progress, const Fleet& fleet,
   }
 }
 
-/// Each element of `holder_sets` lists the disks that store one of the changed records.
+/// Each element of `holder_sets` lists the disks that store one of the changed records. `record`
+/// is as in UnstoredRecords::includes_record, or absent for extent entries.
 Task<Result<void>> wait_for_holders(const ControllerState& controller,
                                     std::set<std::vector<DiskId>> holder_sets,
+                                    std::optional<VolumeId> record,
                                     size_t required_server_count = 1) {
   const Revision revision = controller.get_map().get_revision();
   std::map<std::vector<DiskId>, StorageProgress> pending_sets;
@@ -70,7 +78,7 @@ Task<Result<void>> wait_for_holders(const ControllerState& controller,
   for (Duration interval = kFirstPollInterval;;
        interval = std::min<Duration>(2 * interval, kHeartbeatInterval)) {
     for (auto& [holders, progress] : pending_sets) {
-      update_progress(progress, controller.fleet, holders, revision);
+      update_progress(progress, controller.fleet, holders, revision, record);
     }
     std::erase_if(pending_sets, [](const auto& element) { return element.second.is_complete(); });
     if (pending_sets.empty() || get_now() >= deadline) break;
@@ -83,7 +91,15 @@ Task<Result<void>> wait_for_holders(const ControllerState& controller,
   const auto is_unstored = [&](const auto& element) {
     return element.second.servers.size() < required_server_count;
   };
-  if (std::ranges::none_of(pending_sets, is_unstored)) co_return {};
+  const auto unstored = std::ranges::find_if(pending_sets, is_unstored);
+  if (unstored == pending_sets.end()) co_return {};
+  if (const DiskId disk = unstored->second.refusing_disk; disk != DiskId::none) {
+    co_return make_error(ErrorCode::io_error,
+                         "the change has been made, but a loss of the map can undo it, because {} "
+                         "cannot store it; see `map_not_on_disks` or `map_unknown_extents` in "
+                         "`evac status`",
+                         disk);
+  }
   co_return make_error(ErrorCode::io_error,
                        "the change has been made, but {} stored it within timeout={}s, so "
                        "a loss of the map can undo it until the storage servers are back",
@@ -111,7 +127,9 @@ size_t count_required_servers(const MapState& state, VolumeId volume,
 Task<Result<void>> confirm_stored_change(const ControllerState& controller, VolumeId volume) {
   const MapState& state = controller.get_map();
   const std::vector<DiskId> holders = list_record_holders(state, volume);
-  return wait_for_holders(controller, {holders}, count_required_servers(state, volume, holders));
+  const VolumeId record = state.find_volume(volume) != nullptr ? volume : VolumeId::none;
+  return wait_for_holders(controller, {holders}, record,
+                          count_required_servers(state, volume, holders));
 }
 
 Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
@@ -125,7 +143,7 @@ Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
   }
   std::set<std::vector<DiskId>> holder_sets;
   for (const DiskId id : disks) holder_sets.insert(groups[grouping.get_group(id)]);
-  return wait_for_holders(controller, std::move(holder_sets));
+  return wait_for_holders(controller, std::move(holder_sets), VolumeId::none);
 }
 
 Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume,
@@ -141,7 +159,22 @@ Task<Result<void>> confirm_stored_losses(const ControllerState& controller, Volu
     }
     holder_sets.insert(std::move(members));
   }
-  return wait_for_holders(controller, std::move(holder_sets));
+  return wait_for_holders(controller, std::move(holder_sets), std::nullopt);
+}
+
+Result<void> check_record_space(const ControllerState& controller, const VolumeRecord& volume) {
+  const auto is_low = [&](const FleetDisk& disk) {
+    return disk.report.unstored_records.is_space_low && controller.fleet.is_readable(disk);
+  };
+  if (std::ranges::none_of(controller.fleet.get_disks(), is_low)) return {};
+  for (const DiskId id : list_record_holders(controller.get_map(), volume.id)) {
+    if (!is_low(controller.fleet.get_disk(id))) continue;
+    return make_error(ErrorCode::no_space,
+                      "{} has too little space for a larger record of volume '{}'; delete "
+                      "snapshots of the volumes on that disk, or use larger disks",
+                      id, volume.name);
+  }
+  return {};
 }
 
 }  // namespace evac

@@ -21,4 +21,7 @@ Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
 Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume,
                                          const std::set<uint32_t>& extent_indices = {});
 
+/// Fails with ErrorCode::no_space if the record of `volume` must not grow by a snapshot.
+Result<void> check_record_space(const ControllerState& controller, const VolumeRecord& volume);
+
 }  // namespace evac

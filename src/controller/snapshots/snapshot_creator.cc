@@ -74,8 +74,9 @@ Task<Result<std::vector<VolumeId>>> record_creation(ControllerState& controller,
       if (peer) EVAC_TRY(check_volume_access(peer->identity, volume.name));
       ids.push_back(volume.id);
     }
-    if (EVAC_TRY(add_requested_creation(state, members, request, policy)))
-      add_creation_step(transaction, state, members);
+    if (!EVAC_TRY(add_requested_creation(state, members, request, policy))) return {};
+    for (const VolumeRecord& volume : members) EVAC_TRY(check_record_space(controller, volume));
+    add_creation_step(transaction, state, members);
     return {};
   };
   EVAC_CO_TRY(
