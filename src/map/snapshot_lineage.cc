@@ -16,6 +16,33 @@ void merge_protection(SnapshotRecord& snapshot, const SnapshotRecord& copy) {
   }
 }
 
+bool lists_deletion(const VolumeRecord& volume, Uuid uuid) {
+  return std::ranges::count(volume.snapshots.deleted_uuids, uuid) > 0;
+}
+
+/// Precondition: `copy` has no ready snapshot with the UUID of `snapshot`.
+bool has_deleted(const VolumeRecord& copy, const SnapshotRecord& snapshot) {
+  // An earlier rebuild can have missed the snapshot.
+  if (copy.layers.unknown_limits.contains(snapshot.limit)) {
+    return find_snapshot(copy, snapshot.uuid) != nullptr || lists_deletion(copy, snapshot.uuid);
+  }
+  return snapshot.limit < copy.layers.head;
+}
+
+void insert_missed_snapshot(VolumeRecord& volume, SnapshotRecord snapshot) {
+  if (find_snapshot(volume, snapshot.uuid) != nullptr || lists_deletion(volume, snapshot.uuid) ||
+      volume.layers.has_boundary(snapshot.limit)) {
+    return;
+  }
+  snapshot.name = make_unused_name(snapshot.name, {&volume, 1});
+  std::vector<Boundary>& boundaries = volume.layers.boundaries;
+  boundaries.insert(std::ranges::upper_bound(boundaries, snapshot.limit, {}, &Boundary::limit),
+                    {snapshot.limit, SnapshotState::ready, /*is_unproven=*/true});
+  std::vector<SnapshotRecord>& records = volume.snapshots.records;
+  const auto next = std::ranges::upper_bound(records, snapshot.limit, {}, &SnapshotRecord::limit);
+  records.insert(next, std::move(snapshot));
+}
+
 }  // namespace
 
 void merge_missed_snapshots(VolumeRecord& volume, const VolumeRecord& copy,
@@ -24,7 +51,7 @@ void merge_missed_snapshots(VolumeRecord& volume, const VolumeRecord& copy,
   for (SnapshotRecord& snapshot : volume.snapshots.records) {
     if (const Result<SnapshotRecord> missed = find_ready_snapshot(copy, snapshot.uuid)) {
       merge_protection(snapshot, *missed);
-    } else if (snapshot.limit < copy.layers.head) {
+    } else if (has_deleted(copy, snapshot)) {
       deleted_limits.push_back(snapshot.limit);
     }
   }
@@ -33,14 +60,16 @@ void merge_missed_snapshots(VolumeRecord& volume, const VolumeRecord& copy,
 
   const bool has_had_writer =
       std::to_underlying(volume.sessions.claimed_generation) >= std::to_underlying(revision_base);
+  LayerRange unwritten_layers;
   if (!has_had_writer && copy.layers.head > volume.layers.head) {
     abandon_snapshot_creation(volume);
-    for (const SnapshotRecord& snapshot : list_ready_snapshots(copy)) {
-      if (snapshot.limit < volume.layers.head) continue;
-      volume.layers.boundaries.push_back({snapshot.limit, SnapshotState::ready});
-      volume.snapshots.records.push_back(snapshot);
+    unwritten_layers = {std::exchange(volume.layers.head, copy.layers.head), copy.layers.head};
+  }
+  for (const SnapshotRecord& snapshot : list_ready_snapshots(copy)) {
+    if (volume.layers.unknown_limits.contains(snapshot.limit) ||
+        unwritten_layers.contains(snapshot.limit)) {
+      insert_missed_snapshot(volume, snapshot);
     }
-    volume.layers.head = copy.layers.head;
   }
   volume.layers.merge_losses(copy.layers);
   if (copy.snapshots.settings_revision > volume.snapshots.settings_revision) {

@@ -6,7 +6,8 @@ namespace evac {
 
 /// Applies to the rebuilt `volume` the changes of snapshots that its rebuild has missed, and that
 /// the later `copy` holds. A deletion wins, and so does a lock or a hold. A missed snapshot returns
-/// only if nothing has written to its layers since the rebuild of `revision_base`.
+/// as unproven, if its limit is in `unknown_limits` or nothing has written to its layers since the
+/// rebuild of `revision_base`.
 void merge_missed_snapshots(VolumeRecord& volume, const VolumeRecord& copy, Revision revision_base);
 
 }  // namespace evac

@@ -20,6 +20,22 @@ struct Boundary {
 
   Layer limit = Layer::base;
   SnapshotState state = SnapshotState::pending;
+  /// A rebuild has missed the snapshot, and absent disks can have writes of it that the members
+  /// lack. Its reads fail.
+  bool is_unproven = false;
+};
+
+/// The layers from `first` on that are below `end`.
+struct LayerRange {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  bool operator==(const LayerRange&) const = default;
+
+  bool is_empty() const { return first >= end; }
+  bool contains(Layer layer) const { return first <= layer && layer < end; }
+
+  Layer first = Layer::base;
+  Layer end = Layer::base;
 };
 
 /// An extent whose loss or salvage an operator has accepted, so the snapshots below `layer` lack
@@ -50,11 +66,18 @@ struct VolumeLayers {
     return round_up_limit(layer) < next_layer;
   }
 
-  /// Marks the extent as lost in all present snapshots. Returns false if that changes nothing.
+  /// Raises the head to `layer`, and adds the limits below it that a missed snapshot can have to
+  /// `unknown_limits`.
+  void keep_unknown_limits(Layer layer);
+
+  /// True if a present or missed snapshot lacks the mark of record_loss.
+  bool needs_loss_record(uint32_t extent_index) const;
+  /// Marks the extent as lost in all those snapshots. Returns false if that changes nothing.
   bool record_loss(uint32_t extent_index);
   /// Adds the losses that another history of the volume has recorded.
   void merge_losses(const VolumeLayers& other);
-  /// True if the snapshot of `limit` has lost the extent, or any extent without `extent_index`.
+  /// True if the snapshot of `limit` has lost the extent, or any extent without `extent_index`,
+  /// or is unproven.
   bool has_loss(Layer limit, std::optional<uint32_t> extent_index = {}) const;
   /// Call it after removing boundaries.
   void erase_unused_losses();
@@ -64,6 +87,8 @@ struct VolumeLayers {
   /// In ascending order of `limit`. Only the last one can be pending.
   std::vector<Boundary> boundaries;
   std::vector<ExtentLoss> losses;
+  /// The limits of the snapshots that a rebuild can have missed. Replicas keep what those read.
+  LayerRange unknown_limits;
 };
 
 }  // namespace evac

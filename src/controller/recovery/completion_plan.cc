@@ -24,18 +24,25 @@ class CompletionPlanner {
         placement_(fleet, state) {}
 
   Result<MapPlan> build_plan() {
-    for (const ExtentId extent : state_.get_unconfirmed_extents()) {
-      const VolumeRecord* volume = state_.find_volume(extent.volume);
-      if (volume == nullptr || volume->state == VolumeState::deleting) continue;
-      ExtentEntry entry = EVAC_TRY(resolve_entry(extent, *volume));
-      if (!entry.is_unconfirmed)
-        get_page(extent)[extent.index % kEntriesPerPage] = std::move(entry);
-    }
     for (const auto& [id, found] : evidence_.volumes) {
       const VolumeRecord* stored = state_.find_volume(id);
       std::optional<VolumeRecord> volume =
           stored != nullptr ? update_volume(*stored, found) : find_new_volume(id, found);
       if (volume) changed_volumes_.emplace(id, *std::move(volume));
+    }
+    for (const ExtentId extent : state_.get_unconfirmed_extents()) {
+      const VolumeRecord* volume = state_.find_volume(extent.volume);
+      if (volume == nullptr || volume->state == VolumeState::deleting) continue;
+      // The entries precede the record. Their members can have reclaimed the versions of a snapshot
+      // whose deletion that record takes in.
+      const auto changed = changed_volumes_.find(extent.volume);
+      if (changed != changed_volumes_.end() && changed->second.layers != volume->layers) {
+        plan_.needs_repetition = true;
+        continue;
+      }
+      ExtentEntry entry = EVAC_TRY(resolve_entry(extent, *volume));
+      if (!entry.is_unconfirmed)
+        get_page(extent)[extent.index % kEntriesPerPage] = std::move(entry);
     }
     for (const VolumeId id : std::views::keys(unmarked_losses_)) {
       changed_volumes_.try_emplace(id, *state_.find_volume(id));

@@ -51,6 +51,14 @@ bool has_ambiguous_member(const ExtentEvidence::Context& context, const ExtentEn
          !includes_copy_sets(later, entry);
 }
 
+/// False if the disk can have been absent when the latest snapshot was taken, so that absent disks
+/// can have replaced it and hold that snapshot's blocks.
+bool has_followed_snapshots(const ExtentEvidence::Context& context, uint32_t source_index) {
+  if (!context.snapshot_limit) return true;
+  const auto sealed_end = context.sealed_ends->find(source_index);
+  return sealed_end != context.sealed_ends->end() && *context.snapshot_limit < sealed_end->second;
+}
+
 }  // namespace
 
 void ExtentEvidence::add_holding(uint32_t source_index, ExtentHolding holding) {
@@ -260,10 +268,14 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
     has_new_holder = has_new_holder || !previous->has_member(disk);
     const ExtentEntry* entry = find_entry(claim);
     if (entry == nullptr) continue;
-    if (table.get_disk(disk).is_witness) witnesses.push_back(disk);
+    if (table.get_disk(disk).is_witness && has_followed_snapshots(context, claim.source_index)) {
+      witnesses.push_back(disk);
+    }
     was_unconfirmed |= entry->is_unconfirmed;
     if (latest == nullptr || entry->epoch > latest->epoch) latest = entry;
   }
+  // The holders have received the rebuilt record since, so their copies show no absence.
+  if (was_unconfirmed && context.snapshot_limit) witnesses.clear();
 
   const auto has_present_member = [&](const ReplicaSet& disks) {
     return std::ranges::any_of(disks, [&](DiskId id) { return table.get_disk(id).is_present; });

@@ -35,6 +35,9 @@ class ExtentEvidence {
     DiskId last_covered_disk = DiskId::none;
     /// The ids that two histories of the map have given to different disks.
     std::set<DiskId> reused_ids;
+    /// Of the volume's latest snapshot. `sealed_ends` is set with it; see VolumeEvidence.
+    std::optional<Layer> snapshot_limit;
+    const SealedEnds* sealed_ends = nullptr;
   };
 
   /// Returns the extent's entry, without an epoch. `previous` is its unconfirmed entry if the map

@@ -81,9 +81,8 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
   context.has_missing_disk = plan.table.count_absent_servers() > 0;
   context.has_copy_of_every_write =
       evidence.undescribed_disks.empty() && missing_server_count < kReplicaCount;
-  if (!context.has_copy_of_every_write && missing_server_count > 0) {
-    plan.table.mark_missing_disks();
-  }
+  const bool may_miss_writes = !context.has_copy_of_every_write && missing_server_count > 0;
+  if (may_miss_writes) plan.table.mark_missing_disks();
   std::map<std::string, std::string> common_records;
   for (const auto& [key, copy] : evidence.common_records) common_records[key] = copy.value;
   common_records.erase(std::string(kClusterKey));
@@ -96,8 +95,7 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
 
   const auto is_present = [&](DiskId disk) { return plan.table.get_disk(disk).is_present; };
   LoopSlicer slicer(kExtentsPerRound);
-  for (const VolumeRecord& volume : resolve_volumes(planner, evidence, common_records)) {
-    plan.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
+  for (VolumeRecord& volume : resolve_volumes(planner, evidence, common_records)) {
     const uint32_t extent_count = planner.count_extents(volume);
     bool has_present_majority = false;
     for (uint32_t first = 0; first < extent_count; first += kEntriesPerPage) {
@@ -112,7 +110,12 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
       plan.pages.push_back(encode_record(make_page_key({volume.id, first}), page));
       if (slicer.add_steps(page.size())) co_await yield_round();
     }
-    if (!has_present_majority && missing_server_count >= kMajority) ++plan.unconfirmed_volume_count;
+    const bool is_unconfirmed = !has_present_majority && missing_server_count >= kMajority;
+    if (is_unconfirmed) ++plan.unconfirmed_volume_count;
+    if ((may_miss_writes || is_unconfirmed) && !volume.is_shared) {
+      volume.layers.keep_unknown_limits(Layer{std::to_underlying(plan.cluster.revision_base)});
+    }
+    plan.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
   }
   planner.add_records(0);
   for (auto& [key, value] : common_records) plan.records.push_back({key, std::move(value)});

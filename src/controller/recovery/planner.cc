@@ -88,6 +88,10 @@ bool Planner::merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& f
     merged_revision = revision;
   }
   merge_missed_fences(volume, copies);
+  // A present disk then has each write that the members lack, which this plan takes in.
+  if (context_.has_copy_of_unconfirmed_writes) {
+    for (Boundary& boundary : volume.layers.boundaries) boundary.is_unproven = false;
+  }
   if (held_name && !volume.holds_name()) {
     notes_.push_back(fmt::format(
         "volume '{}' is now in the trash, because a disk records its deletion", volume.name));
@@ -202,6 +206,11 @@ ExtentEntry Planner::resolve_entry(ExtentId extent, bool is_layout_unknown,
       volume != evidence_.volumes.end() && volume->second.extents.contains(extent.index)) {
     found = volume->second.extents.at(extent.index).get();
     context_.first_unwritten_epoch = find_first_unwritten_epoch(volume->second, recorded_base_);
+    context_.sealed_ends = &volume->second.sealed_ends;
+    const std::optional<VolumeRecord>& record = volume->second.record;
+    context_.snapshot_limit = record && !record->snapshots.records.empty()
+                                  ? std::optional(record->snapshots.records.back().limit)
+                                  : std::nullopt;
   }
   context_.is_layout_unknown = is_layout_unknown;
   ExtentEntry entry = found->resolve_entry(context_, previous);

@@ -1,6 +1,7 @@
 #include "controller/snapshots/snapshot_scheduler.h"
 
 #include "controller/map/volume_update.h"
+#include "controller/services/record_wait.h"
 #include "controller/services/volume_usage_service.h"
 #include "controller/snapshots/snapshot_creator.h"
 #include "controller/snapshots/snapshot_update.h"
@@ -14,6 +15,7 @@ constexpr Duration kScheduleInterval = 500ms;
 constexpr Duration kPolicyRetryDelay = 10s;
 /// A loss of the map prolongs locks and expiries by at most this time.
 constexpr Duration kClusterTimeStorageInterval = 1h;
+constexpr size_t kConcurrentReleases = 64;
 /// Limits the work of the leader's thread. A run that waits for a silent writer keeps its permit.
 constexpr size_t kConcurrentPolicyRuns = 256;
 constexpr size_t kConcurrentDeletions = 16;
@@ -32,6 +34,13 @@ bool has_expired_snapshot(const VolumeRecord& volume, Duration cluster_time) {
   });
 }
 
+/// True if a disk that a rebuild has missed can still return with a snapshot.
+bool has_unreconciled_disk(const MapState& state) {
+  return std::ranges::any_of(std::views::values(state.get_disks()), [](const DiskRecord& disk) {
+    return disk.is_unreconciled && disk.presence != DiskPresence::removed;
+  });
+}
+
 class SnapshotScheduler {
  public:
   explicit SnapshotScheduler(ControllerState& controller) : controller_(controller) {}
@@ -42,10 +51,15 @@ class SnapshotScheduler {
       if (!controller_.check_reconciled() || !controller_.cache.is_confirmed()) continue;
       const MapState& state = controller_.get_map();
       const Duration cluster_time = get_cluster_time(state);
+      const bool is_reconciled = !has_unreconciled_disk(state);
       bool has_snapshots = false;
       for (const auto& [id, volume] : state.get_volumes()) {
         has_snapshots |= !volume.snapshots.records.empty();
         if (volume.state != VolumeState::ready) continue;
+        if (is_reconciled && !volume.layers.unknown_limits.is_empty() &&
+            releasing_volumes_.insert(id).second) {
+          tasks_.spawn(release_unknown_limits(id));
+        }
         if (!volume.snapshots.records.empty()) schedule_deletions(volume, cluster_time);
         for (const SnapshotPolicy& policy : volume.snapshots.policies) schedule_run(volume, policy);
       }
@@ -80,6 +94,21 @@ class SnapshotScheduler {
         });
     std::ignore = co_await finish_deletions(controller_, id);
     deleting_volumes_.erase(id);
+  }
+
+  /// A disk with a missed snapshot keeps its own record, so the disks that store the rebuilt one
+  /// prove that no confirmed snapshot is missing. A failure is retried in a later interval.
+  Task<void> release_unknown_limits(VolumeId id) {
+    const Semaphore::Permit permit = co_await releases_.acquire();
+    if (co_await confirm_stored_change(controller_, id)) {
+      std::ignore = co_await update_volume(controller_.volume_committer, id,
+                                           [](VolumeRecord& volume, Transaction&) -> Result<void> {
+                                             volume.layers.unknown_limits = {};
+                                             volume.layers.erase_unused_losses();
+                                             return {};
+                                           });
+    }
+    releasing_volumes_.erase(id);
   }
 
   void schedule_run(const VolumeRecord& volume, const SnapshotPolicy& policy) {
@@ -142,6 +171,8 @@ class SnapshotScheduler {
 
   ControllerState& controller_;
   std::set<VolumeId> deleting_volumes_;
+  std::set<VolumeId> releasing_volumes_;
+  Semaphore releases_{kConcurrentReleases};
   std::set<PolicyKey> running_policies_;
   Semaphore deletions_{kConcurrentDeletions};
   Semaphore policy_runs_{kConcurrentPolicyRuns};

@@ -89,9 +89,7 @@ std::vector<ExtentId> list_doubtful_extents(const ShardState& shard, const Hoste
   std::vector<ExtentId> extents;
   if (!may_have_lost_records(*disk.store)) return extents;
   for (const ExtentId extent : disk.unverified_extents) {
-    const VolumeLayers& layers = shard.view.get_layers(extent.volume);
-    if (!layers.boundaries.empty() &&
-        !layers.has_loss(layers.boundaries.back().limit, extent.index)) {
+    if (shard.view.get_layers(extent.volume).needs_loss_record(extent.index)) {
       extents.push_back(extent);
     }
   }

@@ -1,0 +1,114 @@
+#include <gmock/gmock.h>
+
+#include "simulation/snapshot_fixture.h"
+
+namespace evac::simulation::missed_snapshot_test {
+namespace {
+
+using testing::ElementsAre;
+
+/// The members of the first extent of "scans" are stopped while its snapshots change.
+class MissedSnapshotTest : public SnapshotFixture {
+ protected:
+  /// Leaves the value 1 in the snapshot "known", and 2 in the volume.
+  Task<Result<void>> create_history() {
+    const CreateVolumeRequest request{.name = "scans",
+                                      .size_bytes = kExtentCount * kExtentSize,
+                                      .creation_id = get_random().draw_uuid(),
+                                      .stripe_width = 1};
+    id_ = EVAC_CO_TRY(co_await call_controller(request)).id;
+    EVAC_CO_TRY(co_await fill_volume("scans", 1, kExtentCount));
+    EVAC_CO_TRY(co_await take_snapshot("scans", "known"));
+    EVAC_CO_TRY(co_await fill_and_release(2, kExtentCount));
+    outdated_ = list_members({id_, 0});
+    co_return {};
+  }
+
+  Task<Result<void>> fill_and_release(uint8_t value, size_t extent_count) {
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    for (size_t index = 0; index < extent_count; ++index) {
+      EVAC_CO_TRY(co_await volume->write(index * kExtentSize, make_block(value)));
+    }
+    co_await volume->close();
+    co_await sleep_for(2 * kStartTime);
+    co_return {};
+  }
+
+  Task<Result<void>> rebuild_without_snapshot() {
+    EVAC_CO_TRY(co_await create_history());
+    stop_members({id_, 0});
+    EVAC_CO_TRY(co_await take_snapshot("scans", "missed", {.lock_duration = 1h}));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_));
+    EXPECT_THAT(list_snapshot_names("scans"), ElementsAre("known"));
+    co_return {};
+  }
+
+  Task<Result<void>> complete_map() {
+    std::vector<Machine*> servers = list_other_servers({});
+    std::erase_if(servers, [](const Machine* server) { return server->is_running(); });
+    co_await start_servers(servers);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await wait_until_healthy();
+  }
+
+  VolumeId id_ = VolumeId::none;
+  std::vector<Machine*> outdated_;
+};
+
+TEST_F(MissedSnapshotTest, LockedSnapshotReturnsAfterAnOverwriteAndASnapshotOfTheSameName) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await rebuild_without_snapshot());
+    EVAC_CO_TRY(co_await fill_and_release(3, 1));
+    EVAC_CO_TRY(co_await take_snapshot("scans", "missed"));
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_THAT(list_snapshot_names("scans"), ElementsAre("known", "missed-2", "missed"));
+    EVAC_CO_TRY(co_await expect_value("scans/known", 1));
+    EVAC_CO_TRY(co_await expect_value("scans/missed-2", 2));
+    EVAC_CO_TRY(co_await expect_value("scans/missed", 3, 1));
+    EXPECT_FALSE(
+        co_await call_controller(DeleteSnapshotsRequest{refer_to_snapshot("scans", "missed-2")}));
+    co_return {};
+  });
+}
+
+TEST_F(MissedSnapshotTest, OverwrittenVersionsAreFreedOnceNoSnapshotCanReturn) {
+  run_operator([&]() -> Task<Result<void>> {
+    id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    EVAC_CO_TRY(co_await rebuild_from(list_members({id_, 0})));
+    EVAC_CO_TRY(co_await fill_and_release(2, 1));
+    const ShowVolumeRequest request{id_};
+    EXPECT_EQ(EVAC_CO_TRY(co_await call_controller(request)).snapshot_bytes, kBlockSize);
+    EVAC_CO_TRY(co_await complete_map());
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(EVAC_CO_TRY(co_await call_controller(request)).snapshot_bytes, 0U);
+    co_return {};
+  });
+}
+
+TEST_F(MissedSnapshotTest, MissedDeletionPrecedesTheExtentsWhoseVersionsAreReclaimed) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_history());
+    stop_members({id_, 0});
+    EVAC_CO_TRY(
+        co_await call_controller(DeleteSnapshotsRequest{refer_to_snapshot("scans", "known")}));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_));
+    const size_t unconfirmed_count = load_map().get_unconfirmed_extents().size();
+    EXPECT_GT(unconfirmed_count, 0U);
+    const auto check_order = [&]() -> Task<void> {
+      while (!list_snapshot_names("scans").empty()) {
+        EXPECT_EQ(load_map().get_unconfirmed_extents().size(), unconfirmed_count);
+        const Revision revision = database.get_revision();
+        while (database.get_revision() == revision) co_await sleep_for(50us);
+      }
+    };
+    TaskScope checks;
+    checks.spawn(check_order());
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_TRUE(checks.is_empty());
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation::missed_snapshot_test
