@@ -103,7 +103,9 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,
   }
   if (census.is_map_foreign) {
     checks.push_back({"map_lost", CheckSeverity::critical, "The map was lost: " + foreign_disks,
-                      kRecoveryAction});
+                      fmt::format("{} If this cluster is new, erase or unplug those disks instead; "
+                                  "the storage servers log their paths.",
+                                  kRecoveryAction)});
   } else if (census.foreign_disk_count > 0) {
     checks.push_back({"map_foreign_disks", CheckSeverity::info, foreign_disks,
                       "Return them to their cluster; the storage servers log their paths."});

@@ -72,11 +72,11 @@ void RecoveryMonitor::update_census() {
       }
     }
   }
+  // The disks of a map that has never had a volume hold no data, so their number proves nothing.
   census_.is_map_foreign =
       cluster.is_recovering
           ? census_.foreign_disk_count > waiting_disks_.size()
-          : state.get_last_volume_id() == VolumeId::none &&
-                census_.foreign_disk_count >= std::max<size_t>(state.get_disks().size(), 1);
+          : state.get_last_volume_id() == VolumeId::none && census_.foreign_disk_count > 0;
 }
 
 Result<void> RecoveryMonitor::verify_history(HistoryPosition position, Revision revision,

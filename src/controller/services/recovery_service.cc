@@ -340,6 +340,13 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
   const RecoveryMonitor::Census census = controller_.recovery.get_census();
   const auto in_progress = make_error(ErrorCode::retry, "the map is being rebuilt");
   if (state.get_cluster()->is_recovering && get_progress() != progress) co_return in_progress;
+  // An adoption is final, and a new cluster can have been given a used disk by mistake.
+  if (census.is_map_foreign && !state.get_cluster()->is_recovering &&
+      census.foreign_disk_count < std::min(state.get_disks().size(), kReplicaCount)) {
+    co_return make_error(ErrorCode::retry,
+                         "waiting for the storage servers of cluster_id={} to start",
+                         census.foreign_cluster.cluster_id);
+  }
   if (census.is_map_foreign || state.get_cluster()->is_recovering) {
     EVAC_CO_TRY(co_await (census.is_map_foreign ? adopt_cluster(census.foreign_cluster)
                                                 : rebuild_map(request.allows_incomplete, peer)));
