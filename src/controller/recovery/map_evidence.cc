@@ -125,14 +125,19 @@ Task<Result<MapEvidence>> MapEvidence::collect_inventories(RpcClientPool& connec
 }
 
 Result<void> MapEvidence::add_inventory(const DiskRecord& disk, DiskInventory inventory) {
-  // A blank or salvaged disk proves nothing. It registers after the reconciliation.
+  // A blank disk proves nothing. It registers after the reconciliation.
   if (inventory.map_revision == Revision::none && inventory.extents.empty()) return {};
-  if (inventory.is_salvaged) return {};
+  highest_revision = std::max(highest_revision, inventory.map_revision);
+  // So does a salvaged disk, which is no holder. Its records are intact if it has lost only a log.
+  if (inventory.is_salvaged) {
+    ++salvaged_disk_count;
+    for (RecordCopy& copy : inventory.records) EVAC_TRY(add_copy(*this, std::move(copy), {}));
+    return {};
+  }
   const auto source_index = static_cast<uint32_t>(sources.size());
   sources.push_back(disk);
   if (!inventory.is_described && !inventory.extents.empty()) undescribed_disks.push_back(disk);
   disks.add_present_disk(disk, inventory.id);
-  highest_revision = std::max(highest_revision, inventory.map_revision);
   is_record_space_low |= inventory.is_record_space_low;
   for (RecordCopy& copy : inventory.records) {
     EVAC_TRY(add_copy(*this, std::move(copy), source_index));

@@ -44,6 +44,8 @@ struct MapEvidence {
   std::vector<DiskRecord> sources;
   /// Those of `sources` that have data, but have never stored their records.
   std::vector<DiskRecord> undescribed_disks;
+  /// These disks supply records, but are no `sources`.
+  size_t salvaged_disk_count = 0;
   DiskEvidence disks;
   std::map<VolumeId, VolumeEvidence> volumes;
   /// The latest copy of each key that all disks store.

@@ -192,7 +192,8 @@ Task<Result<EmptyResponse>> RecoveryService::restore_map(const RestoreMapRequest
   co_return EmptyResponse{};
 }
 
-Result<void> RecoveryService::check_missing_disks(const MapPlan& plan, TimePoint arrival_time) {
+Result<void> RecoveryService::check_missing_disks(const MapPlan& plan, size_t salvaged_disk_count,
+                                                  TimePoint arrival_time) {
   // A disk whose path holds another one, or none that is readable, is not about to arrive.
   std::set<std::pair<std::string, std::string>> locations;
   std::vector<DiskRecord> waiting_disks = controller_.recovery.list_waiting_disks();
@@ -217,13 +218,19 @@ Result<void> RecoveryService::check_missing_disks(const MapPlan& plan, TimePoint
                           plan.table.count_missing_servers() >= kReplicaCount;
   const TimePoint deadline = arrival_time + kArrivalTimeout;
   if (awaited.empty() || (!are_needed && (!may_arrive || get_now() >= deadline))) return {};
-  const Error error{
+  Error error{
       ErrorCode::retry,
       fmt::format("waiting for {}. Start them, or repeat the command with --allow-incomplete, "
                   "after which {} extents return errors until their disks are back, and {} volumes "
                   "can have outdated names and fences",
                   describe_disks(awaited), plan.unconfirmed_extent_count,
                   plan.unconfirmed_volume_count)};
+  if (salvaged_disk_count > 0) {
+    error.message += fmt::format(
+        ". {} running disks are salvaged, and count as missing until `evac disk accept-salvage`, "
+        "which needs the rebuilt map",
+        salvaged_disk_count);
+  }
   refusal_ = {error, arrival_time, are_needed ? get_now() + kRefusalLifetime : deadline};
   return std::unexpected(error);
 }
@@ -260,7 +267,9 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
     std::erase_if(disks, [&](const DiskRecord& disk) { return retired_disks.contains(disk.uuid); });
     evidence = EVAC_CO_TRY(co_await collect_evidence());
   }
-  if (evidence.sources.empty()) co_return wait_for_servers();
+  if (evidence.sources.empty() && !evidence.common_records.contains(kClusterKey)) {
+    co_return wait_for_servers();
+  }
   if (const auto cluster = find_further_ids(evidence, *state.get_cluster())) {
     // The evidence is outdated if another controller has completed the rebuild meanwhile.
     if (state.make_condition(kClusterKey).revision == cluster_revision) {
@@ -281,7 +290,8 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
   MapPlan plan = co_await plan_rebuild(evidence, *state.get_cluster());
   if (co_await open_awaited_disks(controller_.connections, plan.table))
     co_return wait_for_servers();
-  if (!allows_incomplete) EVAC_CO_TRY(check_missing_disks(plan, arrival_time));
+  if (!allows_incomplete)
+    EVAC_CO_TRY(check_missing_disks(plan, evidence.salvaged_disk_count, arrival_time));
   EVAC_CO_TRY(check_server_count(controller_.recovery.list_waiting_disks()));
   // The plan lacks the disks that have arrived during the request.
   if (controller_.recovery.get_arrival_time() != arrival_time) co_return wait_for_servers();

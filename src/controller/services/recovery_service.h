@@ -32,7 +32,8 @@ class RecoveryService {
   Task<Result<void>> commit_cluster(ClusterRecord cluster);
   /// Succeeds only by restarting the controller, so the answer goes to a repeated request.
   Task<Result<void>> rebuild_map(bool allows_incomplete, const RpcServer::Peer& peer);
-  Result<void> check_missing_disks(const MapPlan& plan, TimePoint arrival_time);
+  Result<void> check_missing_disks(const MapPlan& plan, size_t salvaged_disk_count,
+                                   TimePoint arrival_time);
   Task<Result<void>> complete_map(const std::vector<VolumeId>& accepted_ids);
 
   ControllerState& controller_;
