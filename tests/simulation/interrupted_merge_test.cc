@@ -19,6 +19,7 @@ class InterruptedMergeTest : public MapRecoveryTest {
     outdated.back() = list_other_servers(outdated).back();
     holders_ = list_other_servers(outdated);
     co_await sleep_for(2s);
+    if (has_trim_) EVAC_CO_TRY(co_await trim_block());
     for (Machine* server : outdated) server->stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, outdated));
@@ -27,6 +28,13 @@ class InterruptedMergeTest : public MapRecoveryTest {
     co_await sleep_for(4 * kStartTime);
     EXPECT_THAT(list_members(extent_), testing::UnorderedElementsAreArray(outdated));
     co_return {};
+  }
+
+  Task<Result<void>> trim_block() {
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(1)));
+    co_return co_await volume->write_zeroes(kBlockSize, kBlockSize);
   }
 
   /// Starts `servers`, and kills them between the planning of the next rebuild and its last commit.
@@ -48,6 +56,8 @@ class InterruptedMergeTest : public MapRecoveryTest {
     co_return co_await expect_value("scans", 2, 1);
   }
 
+  /// The outdated copies have a trim record, which a version floor would reclaim.
+  bool has_trim_ = false;
   ExtentId extent_;
   std::vector<Machine*> holders_;
 };
@@ -90,6 +100,15 @@ TEST_F(InterruptedMergeTest, LossOfAllHoldersNeedsAnOperator) {
     EVAC_CO_TRY(co_await expect_check("lost_extents"));
     EVAC_CO_TRY(co_await call_controller(AcceptLossRequest{extent_.volume, {0}}));
     co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(InterruptedMergeTest, TrimRecordsOfTheOutdatedCopiesCauseNoSecondHistory) {
+  has_trim_ = true;
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await rebuild_from_outdated_servers());
+    co_await sleep_for(1min);
+    co_return co_await expect_later_writes(holders_);
   });
 }
 

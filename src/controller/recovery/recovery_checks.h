@@ -18,7 +18,7 @@ std::optional<std::string> describe_unreconciled_disks(const MapState& state);
 Result<void> check_no_missed_growth(const MapState& state, const VolumeRecord& volume);
 
 /// Fails with `conflict` if a reconciliation could still take in the writes and snapshots that
-/// unreconciled disks hold of `volume`. A new snapshot would make them a second history.
+/// unreconciled disks hold of `volume`. A snapshot or floor would make them a second history.
 Result<void> check_no_missed_writes(const MapState& state, const VolumeRecord& volume);
 
 /// Adds the health checks that compare the map with the disks. Their codes start with "map_".

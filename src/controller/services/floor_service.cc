@@ -1,5 +1,7 @@
 #include "controller/services/floor_service.h"
 
+#include "controller/recovery/recovery_checks.h"
+
 namespace evac {
 namespace {
 
@@ -34,6 +36,11 @@ Task<Result<RaiseFenceRequest::Response>> FloorService::raise_fence(
     co_return make_error(ErrorCode::not_found, "volume={} does not exist", request.extent.volume);
   }
   EVAC_CO_TRY(check_writers(*volume, request));
+  // A floor would outrank the missed writes. A shared volume counts as written in any case.
+  if (!volume->is_shared && !check_no_missed_writes(controller_.get_map(), *volume)) {
+    co_return make_error(ErrorCode::conflict, "unreconciled disks can hold writes of volume={}",
+                         volume->id);
+  }
   EVAC_CO_TRY(co_await controller_.committer.commit(
       {request.extent, observed.entry.raise_fence({request.version, observed.revision})}));
   co_return RaiseFenceRequest::Response{controller_.get_map().get_revision()};
