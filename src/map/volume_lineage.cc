@@ -57,6 +57,9 @@ bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Rev
 
 void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
   VolumeOrigin& origin = select_origin(volume, revision);
+  // The rebuilt record has had all fences of `copy`, and an operator has lifted some since.
+  const bool has_later_fences = volume.fences.removal_revision > origin.revision_base &&
+                                copy.fences.addition_revision <= origin.revision;
   origin.revision = revision;
   merge_missed_snapshots(volume, copy, origin.revision_base);
   if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
@@ -71,7 +74,7 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   // A fence that was lifted and repeated leaves the same digest, but a higher `last_claim`.
   const bool has_later_claim =
       Revision{std::to_underlying(volume.sessions.last_claim)} > origin.revision_base;
-  if (is_unchanged && !has_later_claim) volume.fences.owners.clear();
+  if (is_unchanged && !has_later_claim && !has_later_fences) volume.fences.owners.clear();
   const bool has_later_name = is_unchanged || copy.name_revision > volume.name_revision;
   if (volume.name_revision < origin.revision_base && (has_later_name || copy.holds_name())) {
     if (has_later_name) volume.name = copy.name;
@@ -80,12 +83,23 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
     volume.trash_time_left = copy.trash_time_left;
   }
   for (const std::string& owner : copy.fences.owners) {
-    if (std::ranges::count(volume.fences.owners, owner) == 0) volume.fences.owners.push_back(owner);
+    if (has_later_fences || std::ranges::count(volume.fences.owners, owner) > 0) continue;
+    volume.fences.owners.push_back(owner);
   }
   if (!volume.holds_name() || std::ranges::count(volume.fences.owners, volume.owner) > 0) {
     volume.owner.clear();
   }
   origin.access_digest = compute_access_digest(copy);
+}
+
+void set_temporary_name(VolumeRecord& volume, std::string name) {
+  const uint32_t digest = compute_access_digest(volume);
+  volume.name = std::move(name);
+  const auto update_origin = [&](VolumeOrigin& origin) {
+    if (origin.access_digest == digest) origin.access_digest = compute_access_digest(volume);
+  };
+  update_origin(volume.rebuilds.origin);
+  std::ranges::for_each(volume.rebuilds.earlier_origins, update_origin);
 }
 
 }  // namespace evac

@@ -20,4 +20,7 @@ bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Rev
 /// stays. After a writer or a fence since the rebuild, it keeps the owner and all fences.
 void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision);
 
+/// Renames `volume` so that merge_missed_change does not take it for a change since the rebuild.
+void set_temporary_name(VolumeRecord& volume, std::string name);
+
 }  // namespace evac

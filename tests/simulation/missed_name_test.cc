@@ -218,5 +218,22 @@ TEST_F(MissedNameTest, RebuildWaitsIfOneServerAloneHasTheRecordOfAVolume) {
   });
 }
 
+TEST_F(MissedNameTest, ExchangedNamesAreTakenIn) {
+  run_operator([&]() -> Task<Result<void>> {
+    const CreateVolumeRequest request{"other", kExtentCount * kExtentSize, false,
+                                      get_random().draw_uuid()};
+    const VolumeId other_id = EVAC_CO_TRY(co_await call_controller(request)).id;
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "temporary"));
+    EVAC_CO_TRY(co_await commit_rename(other_id, "scans"));
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "other"));
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_EQ(load_map().find_volume(volume_id_)->name, "other");
+    EXPECT_EQ(load_map().find_volume(other_id)->name, "scans");
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::missed_name_test

@@ -8,9 +8,19 @@
 #include "map/entry_lineage.h"
 #include "map/ownership.h"
 #include "map/purge_record.h"
+#include "map/volume_lineage.h"
 
 namespace evac {
 namespace {
+
+/// Why a changed volume cannot take its name yet.
+enum class NameWait : uint8_t {
+  none,
+  /// The name belongs to a volume that this plan or a repetition renames or deletes.
+  chain,
+  /// Volumes exchange their names, so each first gives up its own.
+  cycle,
+};
 
 /// Derives its changes from the map and the disks alone, so it also completes an interrupted plan.
 class CompletionPlanner {
@@ -48,10 +58,16 @@ class CompletionPlanner {
       changed_volumes_.try_emplace(id, *state_.find_volume(id));
     }
     for (const auto& [id, volume] : changed_volumes_) {
-      if (awaits_name(volume)) {
-        plan_.needs_repetition = true;
-      } else {
+      const NameWait wait = find_name_wait(volume);
+      if (wait == NameWait::none) {
         EVAC_TRY(add_volume(volume, state_.find_volume(id)));
+        continue;
+      }
+      plan_.needs_repetition = true;
+      if (wait == NameWait::cycle) {
+        VolumeRecord renamed = *state_.find_volume(id);
+        set_temporary_name(renamed, fmt::format("recovered-{}", id));
+        plan_.volumes.push_back(encode_record(make_volume_key(id), renamed));
       }
     }
     for (const auto& [start, page] : pages_) {
@@ -177,17 +193,18 @@ class CompletionPlanner {
     return encode_value(volume) != encode_value(stored) ? std::optional(volume) : std::nullopt;
   }
 
-  /// True if the name of `volume` belongs to another one, which this plan or a repetition renames
-  /// or deletes. Volumes that exchange their names would wait for each other, so they do not.
-  bool awaits_name(const VolumeRecord& volume) const {
+  NameWait find_name_wait(const VolumeRecord& volume) const {
     const VolumeRecord* claimant = &volume;
     for (size_t count = 0; count < changed_volumes_.size(); ++count) {
       const VolumeRecord* holder = state_.find_volume(claimant->name);
-      if (!claimant->holds_name() || holder == nullptr) return count > 0;
-      if (holder->id == claimant->id || !changed_volumes_.contains(holder->id)) return false;
+      if (!claimant->holds_name() || holder == nullptr) {
+        return count > 0 ? NameWait::chain : NameWait::none;
+      }
+      if (holder->id == claimant->id || !changed_volumes_.contains(holder->id)) break;
+      if (holder->id == volume.id) return NameWait::cycle;
       claimant = &changed_volumes_.at(holder->id);
     }
-    return false;
+    return NameWait::none;
   }
 
   Result<void> add_volume(VolumeRecord volume, const VolumeRecord* stored) {

@@ -88,5 +88,24 @@ TEST(VolumeLineageTest, MissedUnfenceLiftsAFenceOnlyIfItCannotHaveBeenRepeated) 
   }
 }
 
+TEST(VolumeLineageTest, MissedRenameRestoresNoLiftedFenceButAMissedFenceIsAdded) {
+  for (const bool has_missed_fence : {false, true}) {
+    VolumeRecord volume{.name = "scans", .state = VolumeState::ready};
+    volume.fences = {.owners = {"host"}, .addition_revision = Revision{10}};
+    volume.rebuilds.origin = {Revision{10}, kRevisionBase, compute_access_digest(volume)};
+    VolumeRecord copy{.name = "archive",
+                      .state = VolumeState::ready,
+                      .name_revision = kMissedRevision,
+                      .fences = volume.fences};
+    if (has_missed_fence) copy.fences = {.owners = {"other"}, .addition_revision = kMissedRevision};
+    volume.fences.owners.clear();
+    volume.fences.removal_revision = Revision{std::to_underlying(kRevisionBase) + 1};
+    merge_missed_change(volume, copy, kMissedRevision);
+    EXPECT_EQ(volume.name, "archive");
+    EXPECT_EQ(volume.fences.owners,
+              has_missed_fence ? copy.fences.owners : std::vector<std::string>());
+  }
+}
+
 }  // namespace
 }  // namespace evac::volume_lineage_test
