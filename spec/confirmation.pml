@@ -2,10 +2,6 @@
  * is on servers 0 to 2. The block can then move to any three servers, and be overwritten. After a
  * stop of all processes and the restore of the image, any servers start, in any order. */
 
-/* Silent servers that are tolerated outside the exempt rack, as in a large cluster. */
-#ifndef TOLERATED
-#define TOLERATED 0
-#endif
 /* A bit for each server that was added after the image, so that the restored map lacks it. */
 #ifndef ADDED
 #define ADDED 0
@@ -18,7 +14,7 @@
 mtype:rule = {
   no_rule,
   at_most_two_silent, one_exempt_rack, write_set_spans_racks, write_follows_position,
-  loaded_leader_confirms_nothing
+  loaded_leader_confirms_nothing, no_silent_server_beside_rack
 };
 mtype:property = { all_properties, no_restored_read };
 #ifndef PROPERTY
@@ -52,7 +48,7 @@ bool is_restored, is_rollback_detected, is_confirmed;
 #define CAN_CONFIRM \
   (!HAS_RULE(loaded_leader_confirms_nothing) || \
    (COUNT(SILENT) < (HAS_RULE(at_most_two_silent) -> 3 : 4) -> COUNT(reported) >= COUNT(SILENT) : \
-    HAS_MAJORITY && COUNT(SILENT) - EXEMPT_COUNT <= TOLERATED))
+    HAS_MAJORITY && COUNT(SILENT) - EXEMPT_COUNT <= (HAS_RULE(no_silent_server_beside_rack) -> 0 : 1)))
 
 proctype run_server(byte server) {
 end:

@@ -14,8 +14,7 @@ struct ConfirmationTally {
   bool do_write_sets_span_racks = false;
 };
 
-/// True if the silent servers are too few to have acknowledged a write by themselves, or in a large
-/// cluster are unlikely to have; see docs/reference/map-format.md.
+/// True if no write set can lie on the silent servers alone; see docs/reference/map-format.md.
 bool is_history_confirmed(const ConfirmationTally& tally);
 
 }  // namespace evac

@@ -31,11 +31,12 @@ TEST(ConfirmationRuleTest, ToleratesOneRackOnlyIfNoWriteSetCanLieInIt) {
   EXPECT_FALSE(is_confirmed_without(12, {4}, /*do_write_sets_span_racks=*/false));
 }
 
-TEST(ConfirmationRuleTest, ToleratesTwoPercentOfALargeSiteBesideOneRack) {
-  EXPECT_TRUE(is_confirmed_without(600, {4, 20, 4, 4}));
-  EXPECT_FALSE(is_confirmed_without(600, {4, 20, 4, 4, 1}));
-  EXPECT_TRUE(is_confirmed_without(600, {6, 6}, /*do_write_sets_span_racks=*/false));
-  EXPECT_FALSE(is_confirmed_without(600, {7, 6}, /*do_write_sets_span_racks=*/false));
+TEST(ConfirmationRuleTest, LargeSiteToleratesNoServersThatCanHoldAWriteSet) {
+  EXPECT_TRUE(is_confirmed_without(600, {20}));
+  EXPECT_TRUE(is_confirmed_without(600, {1, 1}));
+  EXPECT_FALSE(is_confirmed_without(600, {20, 1}));
+  EXPECT_FALSE(is_confirmed_without(600, {1, 1, 1}));
+  EXPECT_FALSE(is_confirmed_without(600, {3}, /*do_write_sets_span_racks=*/false));
 }
 
 TEST(ConfirmationRuleTest, NeverAcceptsAMinority) {
