@@ -135,6 +135,13 @@ bool descends_from(const ExtentEntry& entry, const ExtentEntry& stored) {
   return includes_change(entry, get_last_change(stored));
 }
 
+bool has_foreign_member(const ExtentEntry& entry, const ExtentEntry& stored) {
+  return is_same_history(entry.epoch, stored.epoch) &&
+         std::ranges::any_of(entry.get_members(), [&](DiskId disk) {
+           return !stored.has_member(disk) && entry.get_join_epoch(disk) <= stored.epoch;
+         });
+}
+
 bool includes_copy_sets(const ExtentEntry& entry, const ExtentEntry& stored) {
   return descends_from(entry, stored) ||
          (entry.member_changes.empty() &&

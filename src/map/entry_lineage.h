@@ -30,6 +30,10 @@ void merge_member_changes(ExtentEntry& entry, const ExtentEntry& stored);
 /// True if the member changes of `entry` prove that its history includes the copy sets of `stored`.
 bool descends_from(const ExtentEntry& entry, const ExtentEntry& stored);
 
+/// True if `entry` has a member that `stored` lacks, and that no later transition has added. With
+/// no rebuild between them, a rolled-back map has then issued the epochs of one of them.
+bool has_foreign_member(const ExtentEntry& entry, const ExtentEntry& stored);
+
 /// Precondition: `entry`, or one of its origins, has at least the epoch of `stored`. Like
 /// descends_from, but also true if no move lies between the two.
 bool includes_copy_sets(const ExtentEntry& entry, const ExtentEntry& stored);

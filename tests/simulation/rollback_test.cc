@@ -255,6 +255,63 @@ TEST_F(DivergedRollbackTest, GrowthThatTheRolledBackMapRepeatsFreesNoExtent) {
   });
 }
 
+/// Both histories grow "scans" and write the new extent, and the second raises its version floor.
+/// The parameters are the number of the first history's servers in the rebuild, and whether etcd is
+/// emptied before it.
+class DivergedFloorTest : public DivergedRollbackTest,
+                          public testing::WithParamInterface<std::tuple<size_t, bool>> {
+ protected:
+  Task<Result<void>> write_new_extent(uint8_t value, uint64_t block_index, bool is_trimmed) {
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    const uint64_t offset = kExtentSize + block_index * kBlockSize;
+    EVAC_CO_TRY(co_await volume->write(offset, make_block(value)));
+    if (is_trimmed) EVAC_CO_TRY(co_await volume->write_zeroes(offset, kBlockSize));
+    co_await volume->close();
+    co_return {};
+  }
+
+  Task<Result<void>> write_both_growths() {
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    outdated_servers_ = list_members({volume_id_, 0});
+    MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
+    EVAC_CO_TRY(co_await write_new_extent(2, 0, /*is_trimmed=*/false));
+    EVAC_CO_TRY(co_await restore_outdated_cluster(std::move(image)));
+    EVAC_CO_TRY(co_await write_new_extent(3, 1, /*is_trimmed=*/false));
+    EVAC_CO_TRY(co_await write_new_extent(3, 2, /*is_trimmed=*/true));
+    co_await sleep_for(1min);
+    EXPECT_GT(load_map().find_entry({volume_id_, 1})->fence.version, Version());
+    co_return {};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, DivergedFloorTest,
+                         testing::Combine(testing::Values(0, 1, 2, 3), testing::Bool()));
+
+TEST_P(DivergedFloorTest, FloorOfOneHistoryErasesNoBlockOfTheOther) {
+  run_operator([&]() -> Task<Result<void>> {
+    const auto [server_count, is_etcd_emptied] = GetParam();
+    EVAC_CO_TRY(co_await write_both_growths());
+    const std::vector<Machine*> holders = list_other_servers(outdated_servers_);
+    if (is_etcd_emptied) replace_map();
+    const auto first_absent = holders.begin() + static_cast<ptrdiff_t>(server_count);
+    for (const auto& servers :
+         {std::vector(holders.begin(), first_absent), std::vector(first_absent, holders.end())}) {
+      co_await start_servers(servers);
+      EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+      co_await sleep_for(2 * kStartTime);
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_values("scans", 2)), (ValueCounts{{1, 1}, {-1, 1}}));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, outdated_servers_));
+    EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_values("scans", 2))[2], 1U);
+    co_return {};
+  });
+}
+
 TEST_F(DivergedRollbackTest, PurgeOfAnotherVolumeWithTheSameIdFreesNoData) {
   run_operator([&]() -> Task<Result<void>> {
     outdated_servers_ = list_other_servers({});

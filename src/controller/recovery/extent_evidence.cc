@@ -95,24 +95,22 @@ bool ExtentEvidence::has_claim(const Context& context, DiskId id) const {
 
 bool ExtentEvidence::lacks_copy(const Context& context, DiskId id) const {
   const DiskTable::Disk& disk = context.table.get_disk(id);
-  return !disk.is_missing() && !disk.record.is_unreconciled && !has_claim(context, id) &&
+  // A rolled-back map can list an absent member as empty.
+  return (disk.is_present || disk.record.presence == DiskPresence::removed) &&
+         !disk.record.is_unreconciled && !has_claim(context, id) &&
          !context.reused_ids.contains(id);
 }
 
 bool ExtentEvidence::was_freed_by_member(const Context& context) const {
   const auto latest = std::ranges::max_element(entries_, {}, &ExtentEntry::epoch);
-  return latest != entries_.end() && std::ranges::any_of(latest->current, [&](DiskId id) {
-           // A rolled-back map can list an absent member as empty.
-           const DiskTable::Disk& disk = context.table.get_disk(id);
-           return (disk.is_present || disk.record.presence == DiskPresence::removed) &&
-                  lacks_copy(context, id);
-         });
+  return latest != entries_.end() &&
+         std::ranges::any_of(latest->current, [&](DiskId id) { return lacks_copy(context, id); });
 }
 
 bool ExtentEvidence::has_former_member(const Context& context, const ExtentEntry& entry) const {
   const auto claim_count =
       std::ranges::count_if(entry.current, [&](DiskId id) { return has_claim(context, id); });
-  // A rolled-back map can list an absent member as empty, so a majority of claims outweighs that.
+  // A rolled-back map can have removed a member, so a majority of claims outweighs that.
   return std::cmp_less(claim_count, kMajority) &&
          std::ranges::any_of(entry.current, [&](DiskId id) { return lacks_copy(context, id); });
 }
@@ -147,7 +145,7 @@ bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) c
            !has_ambiguous_member(context, *entry, *later) &&
            (contains_disk(entry->current, context.source_ids[other.source_index]) ||
             descends_from(*later, *entry) || has_common_cutover(*entry, *later) ||
-            has_former_member(context, *entry));
+            (has_former_member(context, *entry) && !has_foreign_member(*later, *entry)));
   });
 }
 
