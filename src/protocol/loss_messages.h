@@ -36,8 +36,12 @@ struct AcceptLossRequest {
 struct RecordSalvageRequest {
   static constexpr Method kMethod = Method::record_salvage;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 1;
+
     /// The map has the marks at this revision.
     Revision revision = Revision::none;
+    /// The map lacks one of the `unassigned_indices`, which therefore has no mark.
+    bool has_unknown_extent = false;
   };
 
   VolumeId volume = VolumeId::none;

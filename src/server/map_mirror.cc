@@ -273,6 +273,10 @@ Epoch MapMirror::get_stored_epoch(ExtentId extent) const {
   return entry ? entry->epoch : Epoch::none;
 }
 
+bool MapMirror::has_stored_snapshots(VolumeId volume) const {
+  return !find_created_volume(store_, volume).snapshots.records.empty();
+}
+
 Lineage MapMirror::find_lineage(const ExtentUpdate& update) const {
   const auto& [extent, entry] = update;
   if (!entry || entry->is_unconfirmed || !extents_.contains(extent)) return Lineage::included;

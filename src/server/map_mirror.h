@@ -36,6 +36,8 @@ class MapMirror {
   std::optional<ExtentEntry> find_stored_entry(ExtentId extent) const;
   /// Returns the epoch of the entry that the disk stores for `extent`, or Epoch::none.
   Epoch get_stored_epoch(ExtentId extent) const;
+  /// True if the disk stores a record of `volume` that lists a snapshot.
+  bool has_stored_snapshots(VolumeId volume) const;
   /// Completes when the entries of all transitions are durable.
   Task<Result<void>> commit_entries();
   /// Relates the entry of `update` to the data that the disk holds of the extent.

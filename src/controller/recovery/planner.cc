@@ -257,6 +257,8 @@ void Planner::add_records(size_t first_index) {
 bool Planner::may_have_reused_number(const VolumeRecord& volume,
                                      const VolumeEvidence& found) const {
   if (volume.creation_id == Uuid() || evidence_.purges.contains(volume.creation_id)) return false;
+  // Only salvaged disks have the record, and their copies are not in the evidence.
+  if (found.sealed_ends.empty() && found.latest_copy.revision != Revision::none) return true;
   return std::ranges::any_of(std::views::values(found.extents), [&](const auto& extent) {
     return extent->has_data() && !extent->was_freed_by_member(context_);
   });

@@ -179,7 +179,13 @@ Task<Result<RecordSalvageRequest::Response>> LossService::record_salvage(
         if (volume.layers != stored->layers) add_volume_change(transaction, state, volume);
         return {};
       }));
-  co_return RecordSalvageRequest::Response{controller_.get_map().get_revision()};
+  const MapState& state = controller_.get_map();
+  const auto is_unknown = [&](uint32_t index) {
+    return state.find_volume(request.volume) == nullptr ||
+           state.find_entry({request.volume, index}) == nullptr;
+  };
+  co_return RecordSalvageRequest::Response{
+      state.get_revision(), std::ranges::any_of(request.unassigned_indices, is_unknown)};
 }
 
 void check_lost_extents(const MapState& state, std::vector<HealthCheck>& checks) {

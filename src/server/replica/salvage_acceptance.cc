@@ -129,7 +129,15 @@ Task<Result<void>> record_snapshot_losses(ShardState& shard, HostedDisk& disk) {
   }
   for (auto& [volume, request] : requests) {
     request.volume = volume;
-    const Revision revision = EVAC_CO_TRY(co_await shard.controllers.call(request)).revision;
+    const auto [revision, has_unknown_extent] =
+        EVAC_CO_TRY(co_await shard.controllers.call(request));
+    // A reconciliation marks only the copies of a disk without the volume's record.
+    if (has_unknown_extent && disk.mirror.has_stored_snapshots(volume)) {
+      co_return make_error(ErrorCode::conflict,
+                           "{} holds volume_id={} with snapshots, and the map lacks its extents; "
+                           "run `evac map reconcile` first",
+                           disk.id, volume);
+    }
     if (co_await shard.view.wait_for_revision(revision)) continue;
     co_return make_error(ErrorCode::retry, "map revision={} lacks the losses of revision={}",
                          shard.view.get_revision(), revision);
