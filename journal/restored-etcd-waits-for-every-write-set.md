@@ -17,6 +17,8 @@ The figures are computed, for 20 servers in a rack. The majority stays as a lowe
 
 Storage servers cannot replace etcd's own quorum either: a commit can have reached only the absent rack.
 
+Release 0.4 had the last rule. The 2% [were removed afterwards](bugs/0.4-A12-restored-etcd-serves-old-data.md), which leaves "two, or one rack".
+
 ## Only after all controllers have stopped
 
 Each controller process confirms for itself. With three servers down, a rolling restart of the controllers would thus have stopped all opens, although

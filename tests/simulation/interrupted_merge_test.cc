@@ -22,6 +22,8 @@ class InterruptedMergeTest : public MapRecoveryTest {
     if (has_trim_) EVAC_CO_TRY(co_await trim_block());
     for (Machine* server : outdated) server->stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
+    TaskScope tasks;
+    if (has_trim_) tasks.spawn(overwrite_trimmed_block());
     EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, outdated));
     EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
     EVAC_CO_TRY(co_await rebuild_from(outdated));
@@ -35,6 +37,14 @@ class InterruptedMergeTest : public MapRecoveryTest {
     const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
     EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(1)));
     co_return co_await volume->write_zeroes(kBlockSize, kBlockSize);
+  }
+
+  /// Precedes any floor of the later history.
+  Task<void> overwrite_trimmed_block() {
+    const auto client = create_client();
+    const auto volume = co_await client->open_volume("scans");
+    const bool is_written = volume && co_await (*volume)->write(kBlockSize, make_block(2));
+    EXPECT_TRUE(is_written);
   }
 
   /// Starts `servers`, and kills them between the planning of the next rebuild and its last commit.

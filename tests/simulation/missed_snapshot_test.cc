@@ -56,18 +56,17 @@ class MissedSnapshotTest : public SnapshotFixture {
   std::vector<Machine*> outdated_;
 };
 
-TEST_F(MissedSnapshotTest, LockedSnapshotReturnsAfterAnOverwriteAndASnapshotOfTheSameName) {
+TEST_F(MissedSnapshotTest, LockedSnapshotReturnsAfterAnOverwrite) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await rebuild_without_snapshot());
     EVAC_CO_TRY(co_await fill_and_release(3, 1));
-    EVAC_CO_TRY(co_await take_snapshot("scans", "missed"));
     EVAC_CO_TRY(co_await complete_map());
-    EXPECT_THAT(list_snapshot_names("scans"), ElementsAre("known", "missed-2", "missed"));
+    EXPECT_THAT(list_snapshot_names("scans"), ElementsAre("known", "missed"));
     EVAC_CO_TRY(co_await expect_value("scans/known", 1));
-    EVAC_CO_TRY(co_await expect_value("scans/missed-2", 2));
-    EVAC_CO_TRY(co_await expect_value("scans/missed", 3, 1));
+    EVAC_CO_TRY(co_await expect_value("scans/missed", 2));
+    EVAC_CO_TRY(co_await expect_value("scans", 3, 1));
     EXPECT_FALSE(
-        co_await call_controller(DeleteSnapshotsRequest{refer_to_snapshot("scans", "missed-2")}));
+        co_await call_controller(DeleteSnapshotsRequest{refer_to_snapshot("scans", "missed")}));
     co_return {};
   });
 }

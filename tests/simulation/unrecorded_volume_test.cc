@@ -12,19 +12,27 @@ class UnrecordedVolumeTest : public MapRecoveryTest {
 
   UnrecordedVolumeTest() : MapRecoveryTest({.server_count = 4, .extent_blocks = kExtentBlocks}) {}
 
+  /// The command reports a record that the disks cannot store, but the volume exists.
+  Task<VolumeId> create_volume_in_map(CreateVolumeRequest request) {
+    if (const auto result = co_await call_controller(request); !result) {
+      EXPECT_THAT(result.error().message, testing::HasSubstr("cannot store it"));
+    }
+    co_return load_map().find_volume(request.name)->id;
+  }
+
   /// Only the last server stores the record.
   Task<Result<void>> create_unrecorded_volume() {
     const std::vector<Machine*> last_server = {&cluster.get_servers().back()};
     EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_rebalancing_enabled = false}));
     EVAC_CO_TRY(co_await change_disks(DiskAction::drain, last_server));
     for (size_t index = 0; index < 700; ++index) {
-      EVAC_CO_TRY(co_await call_controller(CreateVolumeRequest{
-          fmt::format("{:0128}", index), kBlockSize, false, get_random().draw_uuid()}));
+      co_await create_volume_in_map(
+          {fmt::format("{:0128}", index), kBlockSize, false, get_random().draw_uuid()});
     }
     EVAC_CO_TRY(co_await change_disks(DiskAction::undrain, last_server));
     const CreateVolumeRequest creation{
         name, kStripeWidth * kExtentSize, false, get_random().draw_uuid(), kStripeWidth, 1};
-    id = EVAC_CO_TRY(co_await call_controller(creation)).id;
+    id = co_await create_volume_in_map(creation);
     co_return co_await fill_volume(name, 1, kStripeWidth);
   }
 

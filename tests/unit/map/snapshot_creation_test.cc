@@ -252,6 +252,23 @@ TEST_F(SnapshotRecordTest, MissedSnapshotStaysLostAfterAWriterOfTheRebuiltVolume
   EXPECT_EQ(list_names(volume), Names{});
 }
 
+TEST_F(SnapshotRecordTest, MissedSnapshotWithAnUnknownLimitReturnsBeforeALaterOneOfItsName) {
+  const VolumeRecord stored = volume;
+  const Uuid missed = take_snapshot("daily");
+  const VolumeRecord later = volume;
+  const Revision base = rebuild_from(stored);
+  volume.layers.keep_unknown_limits(Layer{std::to_underlying(base)});
+  EXPECT_TRUE(volume.layers.needs_record(Layer::base, volume.layers.head));
+  EXPECT_TRUE(volume.layers.record_loss(7));
+  take_snapshot("daily");
+  const VolumeRecord without_missed = volume;
+  merge_missed_snapshots(volume, later, base);
+  merge_missed_snapshots(volume, without_missed, base);
+  EXPECT_EQ(list_names(volume), (Names{"daily-2", "daily"}));
+  volume.layers.boundaries.front().is_unproven = false;
+  EXPECT_TRUE(volume.layers.has_loss(find_snapshot(volume, missed)->limit, 7));
+}
+
 TEST_F(SnapshotRecordTest, RebuildDropsAPendingSnapshot) {
   start_writer(volume);
   ASSERT_TRUE(request("pending"));
