@@ -8,6 +8,6 @@
 
 **Fix.** The controllers raise no fence in a volume that can still take in missed writes, by the rule that also refuses its snapshots.
 
-**Test.** `InterruptedMergeTest.TrimRecordsOfTheOutdatedCopiesCauseNoSecondHistory`.
+**Test.** `InterruptedMergeTest.FloorOfTheOutdatedCopiesCausesNoSecondHistory`. It sends the request itself, because a first version with a real trim also passed without the fix.
 
 **Cost.** The trim records stay until the disks are reconciled or removed, or the volume has had a writer.

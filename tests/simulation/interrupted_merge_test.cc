@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/loss_messages.h"
+#include "protocol/shard_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
 namespace evac::simulation::interrupted_merge_test {
@@ -19,32 +20,14 @@ class InterruptedMergeTest : public MapRecoveryTest {
     outdated.back() = list_other_servers(outdated).back();
     holders_ = list_other_servers(outdated);
     co_await sleep_for(2s);
-    if (has_trim_) EVAC_CO_TRY(co_await trim_block());
     for (Machine* server : outdated) server->stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
-    TaskScope tasks;
-    if (has_trim_) tasks.spawn(overwrite_trimmed_block());
     EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, outdated));
     EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
     EVAC_CO_TRY(co_await rebuild_from(outdated));
     co_await sleep_for(4 * kStartTime);
     EXPECT_THAT(list_members(extent_), testing::UnorderedElementsAreArray(outdated));
     co_return {};
-  }
-
-  Task<Result<void>> trim_block() {
-    const auto client = create_client();
-    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
-    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(1)));
-    co_return co_await volume->write_zeroes(kBlockSize, kBlockSize);
-  }
-
-  /// Precedes any floor of the later history.
-  Task<void> overwrite_trimmed_block() {
-    const auto client = create_client();
-    const auto volume = co_await client->open_volume("scans");
-    const bool is_written = volume && co_await (*volume)->write(kBlockSize, make_block(2));
-    EXPECT_TRUE(is_written);
   }
 
   /// Starts `servers`, and kills them between the planning of the next rebuild and its last commit.
@@ -66,8 +49,6 @@ class InterruptedMergeTest : public MapRecoveryTest {
     co_return co_await expect_value("scans", 2, 1);
   }
 
-  /// The outdated copies have a trim record, which a version floor would reclaim.
-  bool has_trim_ = false;
   ExtentId extent_;
   std::vector<Machine*> holders_;
 };
@@ -113,11 +94,12 @@ TEST_F(InterruptedMergeTest, LossOfAllHoldersNeedsAnOperator) {
   });
 }
 
-TEST_F(InterruptedMergeTest, TrimRecordsOfTheOutdatedCopiesCauseNoSecondHistory) {
-  has_trim_ = true;
+TEST_F(InterruptedMergeTest, FloorOfTheOutdatedCopiesCausesNoSecondHistory) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await rebuild_from_outdated_servers());
-    co_await sleep_for(1min);
+    // A replica with a trim record sends this request by itself.
+    const Epoch epoch = load_map().find_entry(extent_)->epoch;
+    EXPECT_FALSE(co_await call_controller(RaiseFenceRequest{extent_, epoch, {}, {1, 1}}));
     co_return co_await expect_later_writes(holders_);
   });
 }
