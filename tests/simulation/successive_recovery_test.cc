@@ -4,6 +4,8 @@ namespace evac::simulation::successive_recovery_test {
 namespace {
 
 constexpr size_t kInitialExtentCount = 4;
+/// From this seed on, each returning server crashes during a reconciliation.
+constexpr uint64_t kFirstCrashSeed = 1'000'000;
 
 /// Rebuilds the map repeatedly from three servers, which can all be outdated, while clients write,
 /// trim and grow a volume. Once every server is back, no read may miss an acknowledged write.
@@ -31,6 +33,7 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
     for (Machine& server : cluster.get_servers()) {
       if (server.is_running()) continue;
       server.start_process();
+      if (GetParam() >= kFirstCrashSeed) co_await crash_during_reconciliation(server);
       if (draw_below(3) > 0) continue;
       co_await sleep_for(kStartTime);
       std::ignore = co_await call_controller(ReconcileMapRequest{true});
@@ -81,6 +84,24 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
     std::ignore =
         co_await call_controller(ReconcileMapRequest{true}, simulator.draw_duration(1s, 4s));
     replace_map(database.save_image());
+  }
+
+  /// Kills `server` at the first change of an entry, which precedes any copy from it.
+  Task<void> crash_during_reconciliation(Machine& server) {
+    co_await sleep_for(kStartTime);
+    const auto reconcile_map = [&]() -> Task<void> {
+      std::ignore = co_await call_controller(ReconcileMapRequest{true});
+    };
+    const auto has_changed = std::make_shared<bool>(false);
+    database.add_observer([has_changed](const std::vector<KeyValue>& changes, Revision) {
+      *has_changed |= changes.front().key.starts_with(kPagePrefix);
+    });
+    TaskScope reconciliation;
+    reconciliation.spawn(reconcile_map());
+    while (!*has_changed && !reconciliation.is_empty()) co_await sleep_for(200us);
+    server.stop_process(draw_below(2) == 0 ? StopKind::kill : StopKind::power_loss);
+    co_await sleep_for(simulator.draw_duration(1s, 20s));
+    server.start_process();
   }
 
   /// Any of these requests may fail.
@@ -166,6 +187,8 @@ constexpr uint64_t kSeedCount = 300;
 #endif
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, kSeedCount));
+INSTANTIATE_TEST_SUITE_P(CrashSeeds, SuccessiveRecoveryTest,
+                         testing::Range(kFirstCrashSeed, kFirstCrashSeed + kSeedCount / 3));
 
 /// Two histories with disjoint servers are rebuilt in turn.
 class AlternatingRecoveryTest : public MapRecoveryTest {
