@@ -199,6 +199,27 @@ TEST_F(OldDiskTest, MigratesEmptyDiskOfEachFormatAndAddsAnEndCopy) {
   }
 }
 
+TEST_F(OldDiskTest, PowerLossBesideLongPairedCheckpointLosesNoWriteSilently) {
+  // The last page of this journal lies where the new format has its second copy.
+  const uint32_t extent_count = layout_.half_page_count / 2 + 1;
+  store::OldDiskBuilder builder(*disk, 1, options.extent_blocks);
+  for (uint32_t extent = 0; extent < extent_count; ++extent) {
+    builder.write_blocks(make_extent(extent), {make_data_block(0, 1)});
+  }
+  builder.write_checkpoint(extent_count - 1);
+  builder.write_blocks(make_extent(0), {make_data_block(0, 2)});
+  const MemoryDisk old_image = *disk;
+  uint64_t write_number = 0;
+  for (; *disk = old_image, crash_during_opening(write_number); ++write_number) {
+    ASSERT_TRUE(reopen());
+    EXPECT_EQ(read(make_extent(0), 0).value().version.minor, 2) << "write_number=" << write_number;
+    store.reset();
+  }
+  EXPECT_GE(write_number, 5);
+  ASSERT_TRUE(reopen());
+  EXPECT_FALSE(store->is_salvaged());
+}
+
 TEST_F(OldDiskTest, MigratesDiskThatStoppedBetweenFormats1And2) {
   for (const bool has_changed_half : {false, true}) {
     store.reset();

@@ -55,11 +55,17 @@ Revision find_migration_revision(const RecoveredState& state) {
 }
 
 /// This is the commit point of the migration. It moves no region.
-Task<Result<void>> switch_superblock(Device& device, Layout& layout, Revision migration_revision) {
+Task<Result<void>> switch_superblock(Device& device, Layout& layout, const RecoveredState& state) {
   layout.format_version = kFormatVersion;
   layout.required_features &= ~kNewDiskFeature;
   layout.has_end_copy = layout.get_slot_offset(layout.slot_count) < layout.size_bytes;
-  layout.migration_revision = migration_revision;
+  // The destroyed pages of a damaged journal can have had any revision.
+  layout.migration_revision =
+      state.is_salvaged ? Revision{UINT64_MAX} : find_migration_revision(state);
+  if (!state.is_salvaged) {
+    layout.migrated_position = {state.tail.replayed_session_id, state.tail.sequence,
+                                state.tail.previous_checksum};
+  }
   ++layout.rewrite_count;
   return write_superblock(device, layout);
 }
@@ -87,20 +93,16 @@ Task<Result<void>> replace_journal(Device& device, Layout& layout, const Recover
   }
   Result<void> second_copy = co_await write_copy(1);
   if (!has_first_copy) EVAC_CO_TRY(std::move(second_copy));
-  layout.migrated_position = {state.tail.replayed_session_id, state.tail.sequence,
-                              state.tail.previous_checksum};
-  EVAC_CO_TRY(co_await switch_superblock(device, layout, find_migration_revision(state)));
+  EVAC_CO_TRY(co_await switch_superblock(device, layout, state));
   // One copy suffices, and scrubbing reports the other if it cannot be written.
   if (!has_first_copy) std::ignore = co_await write_copy(0);
   co_return {};
 }
 
-/// Here the switch comes first: an outdated half can pass for the whole old journal once the
-/// damaged one is overwritten. An interruption leads to another salvage.
-Task<Result<void>> replace_damaged_journal(Device& device, Layout& layout,
-                                           const RecoveredState& state) {
-  // The destroyed pages can have had any revision.
-  EVAC_CO_TRY(co_await switch_superblock(device, layout, Revision{UINT64_MAX}));
+/// Here the switch comes first, because the rest of an overwritten old journal can pass for all of
+/// it. An interruption leads to a salvage.
+Task<Result<void>> overwrite_journal(Device& device, Layout& layout, const RecoveredState& state) {
+  EVAC_CO_TRY(co_await switch_superblock(device, layout, state));
   const Result<void> first_copy = co_await write_converted_journal(device, layout, state, {}, 0);
   const Result<void> second_copy = co_await write_converted_journal(device, layout, state, {}, 1);
   co_return first_copy ? first_copy : second_copy;
@@ -140,8 +142,13 @@ Task<Result<void>> migrate_disk(Device& device, Layout& layout) {
         return recover_old_state(view, layout, decoder);
       }));
   assign_stored_joins(state);
-  EVAC_CO_TRY(co_await (state.is_salvaged ? replace_damaged_journal(device, layout, state)
-                                          : replace_journal(device, layout, state)));
+  // A paired half has both copies of its later pages where the new format has its second copy.
+  const bool lacks_unused_space = state.tail.checkpoint_cursor &&
+                                  decoder.is_paired(state.tail.half) &&
+                                  2 * state.tail.page_index > layout.half_page_count;
+  EVAC_CO_TRY(co_await (state.is_salvaged || lacks_unused_space
+                            ? overwrite_journal(device, layout, state)
+                            : replace_journal(device, layout, state)));
   log_message(LogLevel::info,
               "migrated a disk: disk_uuid={} old_format_version={} data_block_count={}",
               layout.uuid, old_version, state.index.get_data_block_count());
