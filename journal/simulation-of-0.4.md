@@ -22,7 +22,7 @@ Three such traces were read; in two the disks were busy throughout. A seed repro
 | 780001972 | A write exceeded 2 s. | [An exhausted ring](bugs/seed-780001972-exhausted-ring.md) | Fixed |
 | 30004085 | No recovery | Reading a damaged journal and salvaging its disk took 29 s each, probably for one slow bad sector. | A salvage now reads it less often. The seed passes, but with another history. |
 | 780008330 | No recovery | The only target of a drain had no room for the overwrites in progress, so clients moved its extents back again and again. | Open; `NearlyFullTargetTest` |
-| 780022757 | A disk retained a version that no snapshot reads. | See below. | Open |
+| 780022757 | A disk retained a version that no snapshot reads. | See below. | [Fixed later](bugs/0.4-A31-retained-version-is-never-freed.md) |
 | 530017357, 530018951, 530027325, 780011519 | A request exceeded 2 s. | Four clients with three workers for each volume send long requests without a pause, to disks that may hold 8 frames. Writes took about 1 s on average. | Open |
 | 30005619 | A read exceeded 0.3 s. | A burst, beside writes that timed out too | Open |
 | 780000380, 780001983, 780003053 | No recovery | The scenario: a swap had turned a rack's last usable disk into an SSD, which the operator counted for volumes on hard disks. | The operator ignores such a disk. |

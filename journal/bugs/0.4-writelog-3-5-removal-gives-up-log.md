@@ -16,7 +16,10 @@ That also covers a device that has moved to another server. `disk remove` has ga
 |---|---|
 | Refuse while the host reports `has_frames_of_closed_disk` | The server does not learn that a disk is repaired or removed, so a dead disk would block its neighbors until a restart. Not built. |
 | Report only the disks with frames in the ring | The first version. It lost nothing, but removed a ring with an empty stream, whose disk then needed `accept-salvage --force`. |
+| Treat every failed hard disk as a possible host | It refused the removal of a disk that is too small for a ring. A host whose last report showed no ring is exempt. |
 | Keep a hard disk `draining` until its ring is released | A drain would not end beside a hung disk. The removal waits instead. Not built. |
+
+The new field of the report was positional at first, so a controller of release 0.4 refused the heartbeats of an upgraded server. A trial of the upgrade showed that; `LogReportTest` guards it.
 
 **Test.** `LogDependentsTest`, and `test_log_hosts.py` for a missing and a running host.
 

@@ -9,14 +9,25 @@ constexpr uint32_t kExtentCount = 2;
 constexpr uint32_t kBlockCount = 12;
 constexpr size_t kWorkersPerDisk = 3;
 
+enum class Variant : uint8_t {
+  plain,
+  /// The first disk serves its replayed frames from memory.
+  unwritable_openings,
+  /// The disks run without a host of their log before they replay it. The rings are large enough
+  /// for batches, and for writers to wait.
+  late_hosts,
+};
+
 /// Runs random operations on all disks of a server, with power losses and faults, and checks each
 /// result against the contract of BlockStore.
 class CrashRun {
  public:
-  CrashRun(uint64_t seed, bool has_flash, bool has_unwritable_openings)
-      : server_(has_flash ? 2 : 3, has_flash, seed),
+  CrashRun(uint64_t seed, bool has_flash, Variant variant)
+      : server_(has_flash ? 2 : 3, has_flash, seed,
+                (variant == Variant::late_hosts ? 128 : 32) * kMiB),
         has_only_flash_(has_flash && seed % 2 != 0),
-        has_unwritable_openings_(has_unwritable_openings) {
+        variant_(variant),
+        worker_count_(variant == Variant::late_hosts ? 3 * kWorkersPerDisk : kWorkersPerDisk) {
     server_.options.uses_hard_disks = !has_only_flash_;
     server_.options.host_replacement_interval = 3s;
     server_.options.binding_lead_time = 1s;
@@ -32,7 +43,7 @@ class CrashRun {
     server_.restart();
     for (int round = 0; round < 8 && !testing::Test::HasFailure(); ++round) {
       TaskScope tasks;
-      for (size_t index = 0; index < models_.size() * kWorkersPerDisk; ++index) {
+      for (size_t index = 0; index < models_.size() * worker_count_; ++index) {
         tasks.spawn(run_operations(index % models_.size()));
       }
       if (get_random().draw_bool(0.6)) tasks.spawn(inject_faults());
@@ -56,10 +67,13 @@ class CrashRun {
     uint32_t drop_count = 0;
     /// Until the drop is durable, a power loss may undo it.
     bool is_dropping = false;
+    /// An operation has cancelled the extent's frames in the missing rings, if there are any.
+    bool has_cancellation = false;
   };
   using DiskModel = std::array<ExtentModel, kExtentCount>;
 
   void restart_disks() {
+    if (variant_ == Variant::late_hosts) return replay_late_host(get_random().draw_below(3));
     if (get_random().draw_bool(0.25)) {
       // A shard restarts within its process.
       TaskScope openings;
@@ -78,7 +92,7 @@ class CrashRun {
     while (has_only_flash_ && get_random().draw_bool(0.4))
       run_without_disk(get_random().draw_below(2));
     // The disk serves its frames from memory, until inject_faults or the next restart heals it.
-    server_.disks[0].faults.write_error_rate = has_unwritable_openings_ ? 1 : 0;
+    server_.disks[0].faults.write_error_rate = variant_ == Variant::unwritable_openings ? 1 : 0;
     server_.restart();
     server_.disks[0].faults.write_error_rate = 0;
   }
@@ -93,6 +107,39 @@ class CrashRun {
     for (size_t count = 0; count < kWorkersPerDisk; ++count)
       tasks.spawn(run_operations(1 - disk_index));
     server_.runtime.run_for(from_seconds(4 * get_random().draw_fraction()));
+  }
+
+  void replay_late_host(size_t host_index) {
+    const std::vector<DiskModel> earlier_models = models_;
+    std::vector<size_t> disk_indices = {0, 1, 2};
+    std::erase(disk_indices, host_index);
+    for (const size_t index : disk_indices) {
+      for (ExtentModel& model : models_[index]) {
+        model.reported_counters = {};
+        model.has_cancellation = false;
+      }
+    }
+    server_.disks[host_index].is_absent = true;
+    do {
+      server_.restart();
+      TaskScope tasks;
+      for (const size_t index : disk_indices) check_recovered_disk(index);
+      for (const size_t index : disk_indices) {
+        for (size_t count = 0; count < kWorkersPerDisk; ++count) tasks.spawn(run_operations(index));
+      }
+      server_.runtime.run_for(from_seconds(2 * get_random().draw_fraction()));
+    } while (get_random().draw_bool(0.4));
+    server_.disks[host_index].is_absent = false;
+    server_.restart();
+    for (const size_t index : disk_indices) {
+      for (uint32_t extent_index = 0; extent_index < kExtentCount; ++extent_index) {
+        ExtentModel& model = models_[index][extent_index];
+        if (model.has_cancellation) continue;
+        std::ranges::transform(model.reported_counters,
+                               earlier_models[index][extent_index].reported_counters,
+                               model.reported_counters.begin(), std::ranges::max);
+      }
+    }
   }
 
   Task<void> inject_faults() {
@@ -115,6 +162,7 @@ class CrashRun {
       ExtentModel& model = models_[disk_index][extent.index];
       const auto index = static_cast<uint32_t>(random.draw_below(kBlockCount));
       const uint64_t kind = random.draw_below(200);
+      model.has_cancellation |= kind < 6;
       if (kind == 0) {
         co_await drop_extent(store, extent, model);
       } else if (kind < 3) {
@@ -132,7 +180,10 @@ class CrashRun {
 
   Task<void> drop_extent(BlockStore& store, ExtentId extent, ExtentModel& model) const {
     store.drop_extent(extent);
-    model = {.dropped_counter = counter_, .drop_count = model.drop_count + 1, .is_dropping = true};
+    model = {.dropped_counter = counter_,
+             .drop_count = model.drop_count + 1,
+             .is_dropping = true,
+             .has_cancellation = true};
     const uint32_t drop_count = model.drop_count;
     if (co_await store.get_records().commit_records() && model.drop_count == drop_count) {
       model.is_dropping = false;
@@ -227,7 +278,7 @@ class CrashRun {
 
   void check_recovered_disk(size_t disk_index) {
     BlockStore& store = *server_.disks[disk_index].store;
-    EXPECT_FALSE(store.is_salvaged());
+    EXPECT_TRUE(variant_ == Variant::late_hosts || !store.is_salvaged());
     for (uint32_t extent_index = 0; extent_index < kExtentCount; ++extent_index) {
       ExtentModel& model = models_[disk_index][extent_index];
       const ExtentId extent = make_extent(extent_index);
@@ -241,19 +292,20 @@ class CrashRun {
 
   LoggedServer server_;
   const bool has_only_flash_;
-  const bool has_unwritable_openings_;
+  const Variant variant_;
+  const size_t worker_count_;
   std::vector<DiskModel> models_;
   uint64_t counter_ = 0;
   /// For each version with data, the version under which that data was first written.
   std::map<uint64_t, uint64_t> data_counters_;
 };
 
-void run_seeds(bool has_flash, bool has_unwritable_openings = false) {
+void run_seeds(bool has_flash, Variant variant = Variant::plain) {
   const char* const count_text = std::getenv("EVAC_LOG_SEED_COUNT");
   const uint64_t seed_count = count_text != nullptr ? std::stoull(count_text) : 30;
   uint64_t logged_count = 0;
   for (uint64_t seed = 0; seed < seed_count; ++seed) {
-    logged_count += CrashRun(seed, has_flash, has_unwritable_openings).run();
+    logged_count += CrashRun(seed, has_flash, variant).run();
     ASSERT_FALSE(testing::Test::HasFailure()) << "seed=" << seed;
   }
   EXPECT_GT(logged_count, 200 * seed_count);
@@ -264,7 +316,11 @@ TEST(WriteLogCrashTest, KeepsEveryReportedVersionWithFlash) { run_seeds(true); }
 TEST(WriteLogCrashTest, KeepsEveryReportedVersionWithHardDisks) { run_seeds(false); }
 
 TEST(WriteLogCrashTest, KeepsEveryReportedVersionOfDiskThatCannotStoreItsReplay) {
-  run_seeds(true, /*has_unwritable_openings=*/true);
+  run_seeds(true, Variant::unwritable_openings);
+}
+
+TEST(WriteLogCrashTest, LateReplayRestoresEveryUncancelledVersionAndNoDroppedOne) {
+  run_seeds(false, Variant::late_hosts);
 }
 
 }  // namespace
