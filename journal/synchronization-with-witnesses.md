@@ -66,7 +66,7 @@ replica, which a fourth rollback defeats. The same argument covers two rollbacks
 ## Cost
 
 - Two rolled-back disks beside an offline member now serve old data; 0.3 waited. So does one mistaken `evac disk fail` of a running, partitioned
-  server beside an offline one; in 0.3 that took two.
+  server beside an offline one; in 0.3 that took two. [Incarnations](disk-incarnations.md) and [two waits](bugs/0.4-A5-A6-old-value-instead-of-a-wait.md) have since narrowed both.
 - Reads that are not known to be saved cost more; see the [protocol](../docs/design/protocol.md#read).
 
 ## Structure

@@ -36,7 +36,7 @@ class Comparison {
       if (uses_digests) request = *collect_tables({}).make_comparison_request(false);
       const TableSet tables = collect_tables(request);
       const auto missing_blocks = co_await find_missing_blocks(
-          entry_, tables,
+          entry_, tables, DiskId{1},
           [&](VersionAddress address) {
             return indexes_[0].get_block_info({kExtent, address.index});
           },

@@ -61,6 +61,10 @@
 #ifndef FAILED_DISKS
 #define FAILED_DISKS 0
 #endif
+/* One of them is only partitioned, and goes on answering. */
+#ifndef RUNNING_FAILED_DISK
+#define RUNNING_FAILED_DISK 0
+#endif
 
 /* 0: a read writes back any member's version, and the invariant covers its selection.
  * 1: it collects its answers one at a time, and can use a version that is known to be saved. */
@@ -91,6 +95,7 @@ mtype:rule = {
   final_on_all, final_asks_all_members, final_entry_has_generation, final_without_promise,
   final_without_synchronization, final_same_start_revision,
   short_set_needs_witness, witness_for_next, witness_for_retained, witness_is_verified,
-  clone_is_no_witness, one_absent_member, copy_highest, data_keyed_by_join, rollback_keeps_join
+  clone_is_no_witness, short_set_awaits_acceptance, one_absent_member, assumed_failure_is_absence,
+  copy_highest, data_keyed_by_join, rollback_keeps_join
 };
 #define HAS_RULE(name) (REMOVED_RULE != name)

@@ -51,8 +51,9 @@ inline end_synchronization() {
 
 #define RAISE(variable, value) variable = MAX(variable, value)
 #define CAN_ROLL_BACK (rollback_count < ROLLBACKS && map_revision < RESTARTS)
-#define CAN_ANSWER(d, E) (view_epoch[d] <= (E) && CONTAINS(member_set[E] & ~failed_disks, d))
-#define ANSWERING_DISKS(E) (member_set[E] & ~failed_disks & SELECT_DISKS(view_epoch, <= (E)))
+#define STOPPED_DISKS (failed_disks & ~RUNNING_FAILED_DISK)
+#define CAN_ANSWER(d, E) (view_epoch[d] <= (E) && CONTAINS(member_set[E] & ~STOPPED_DISKS, d))
+#define ANSWERING_DISKS(E) (member_set[E] & ~STOPPED_DISKS & SELECT_DISKS(view_epoch, <= (E)))
 #define HAS_NEW_JOIN(d, E) (JOIN_EPOCH(d, E) > view_epoch[d])
 #define LOSES_COPY(d, E) (HAS_NEW_JOIN(d, E) && HAS_RULE(data_keyed_by_join))
 

@@ -7,18 +7,24 @@ hidden byte peer, verified_peers;
 #define RELIABLE_DISKS(answering, trusted) \
   ((answering) & ((trusted) | (HAS_RULE(clone_is_no_witness) -> ~RELOCATED_DISKS : 255)))
 
-/* A short set has acknowledged no write, so its two answers suffice even from possible clones. */
 #define HAS_WITNESS(set, answering, trusted) \
   (((trusted) & (set)) != 0 || HAS_TWO(RELIABLE_DISKS(answering, trusted) & (set)) || \
    (RELIABLE_DISKS(answering, trusted) & (set)) != 0 && \
      (CONTAINS_ALL(answering, set) || !HAS_RULE(witness_is_verified)) || \
-   COUNT_DISKS(set) == 2 && (CONTAINS_ALL(answering, set) || !HAS_RULE(short_set_needs_witness)))
+   COUNT_DISKS(set) == 2 && (!HAS_RULE(short_set_needs_witness) || \
+                             CONTAINS_ALL(answering, set) && !HAS_RULE(short_set_awaits_acceptance)))
+
+/* An operator can be mistaken about one of the disks that the map records as failed. */
+#define CAN_BE_SERVED_ELSEWHERE(absent) \
+  (HAS_TWO((absent) & ~failed_disks) || \
+   HAS_RULE(assumed_failure_is_absence) && ((absent) & ~failed_disks) != 0 && \
+   ((absent) & failed_disks & RUNNING_FAILED_DISK) != 0)
 
 /* `retained` has the write sets of the one or two preceding epochs of the same transition. */
 #define IS_SUFFICIENT(answering, trusted, E) \
   (HAS_TWO((trusted) & current_set[E]) || \
    CONTAINS_ALL(RELIABLE_DISKS(answering, trusted), current_set[E]) || \
-   (!HAS_TWO(current_set[E] & ~(answering) & ~failed_disks) || !HAS_RULE(one_absent_member)) && \
+   (!CAN_BE_SERVED_ELSEWHERE(current_set[E] & ~(answering)) || !HAS_RULE(one_absent_member)) && \
    HAS_WITNESS(current_set[E], answering, trusted) && \
    (HAS_WITNESS(write_set[E], answering, trusted) || !HAS_RULE(witness_for_next)) && \
    (!IS_MOVING(E) || !IS_MOVING((E) - 1) || !HAS_RULE(witness_for_retained) || \
@@ -58,9 +64,6 @@ inline accept_tables(d, E) {
   REPORT_REACHED(completed_value > 0 && CURRENT_ANSWER_COUNT(E) == 1, single_witness);
   REPORT_REACHED(completed_value > 0 && CURRENT_ANSWER_COUNT(E) == 2 &&
                  (synchronization.verified & current_set[E]) == 0, unverified_witnesses);
-  REPORT_REACHED(completed_value > 0 && COUNT_DISKS(write_set[E]) == 2 &&
-                 (RELIABLE_DISKS(synchronization.answered, synchronization.verified) &
-                  write_set[E]) == 0, cloned_short_set);
   synchronization.has_tables = true;
   synchronization.answered = 0;
   synchronization.verified = 0;

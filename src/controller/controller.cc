@@ -7,6 +7,7 @@
 #include "controller/services/connection_threads.h"
 #include "controller/services/fence_service.h"
 #include "controller/services/floor_service.h"
+#include "controller/services/incarnation_service.h"
 #include "controller/services/key_service.h"
 #include "controller/services/loss_service.h"
 #include "controller/services/maintenance_service.h"
@@ -66,6 +67,7 @@ class Controller {
                thread_options != nullptr ? create_threaded_shard_caller(network)
                                          : create_shard_caller(network)),
         registration_service_(state_, *server_),
+        incarnation_service_(state_, *server_),
         floor_service_(state_, *server_),
         relay_service_(state_, *server_),
         shard_service_(state_, *server_, options.snapshot_page_size),
@@ -148,6 +150,7 @@ class Controller {
   CommitRateLimiter rate_limiter_;
   std::optional<RpcServer> server_{std::in_place};
   RegistrationService registration_service_;
+  IncarnationService incarnation_service_;
   FloorService floor_service_;
   RelayService relay_service_;
   ShardService shard_service_;

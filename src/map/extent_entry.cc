@@ -119,6 +119,15 @@ ExtentEntry ExtentEntry::add_synchronized_members(const DiskList& disks) const {
   return entry;
 }
 
+ExtentEntry ExtentEntry::rejoin_members(const DiskList& disks, Revision revision) const {
+  ExtentEntry entry = *this;
+  entry.epoch = increment_epoch(epoch);
+  std::erase_if(entry.joins,
+                [&](const MemberJoin& join) { return contains_disk(disks, join.disk); });
+  for (const DiskId disk : disks) entry.joins.push_back({disk, entry.epoch, revision});
+  return entry;
+}
+
 ExtentEntry ExtentEntry::raise_fence(WriteFence new_fence) const {
   ExtentEntry entry = *this;
   entry.epoch = increment_epoch(epoch);

@@ -106,6 +106,9 @@ struct ExtentEntry {
   ExtentEntry cut_over() const;
   /// Returns the entry of the next epoch, in which `disks` are `synchronized_members` too.
   ExtentEntry add_synchronized_members(const DiskList& disks) const;
+  /// Returns the entry of the next epoch, at which the members `disks` join again, and so drop
+  /// their copies. `revision` is that of the joins.
+  ExtentEntry rejoin_members(const DiskList& disks, Revision revision) const;
   /// Returns the entry of the next epoch with `new_fence`, whose version it never lowers.
   ExtentEntry raise_fence(WriteFence new_fence) const;
 

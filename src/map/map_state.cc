@@ -3,6 +3,8 @@
 #include <bit>
 #include <ranges>
 
+#include "map/incarnation.h"
+
 namespace evac {
 namespace {
 
@@ -56,7 +58,8 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
   }
   const bool is_copied = is_copied_to_all_disks(change.key);
   if (is_copied || change.key.starts_with(kBackupPrefix) ||
-      change.key.starts_with(kMonitoringPrefix) || change.key.starts_with(kReleasedNamePrefix)) {
+      change.key.starts_with(kMonitoringPrefix) || change.key.starts_with(kReleasedNamePrefix) ||
+      change.key.starts_with(kIncarnationPrefix)) {
     stored_values_[change.key] = *change.value;
   }
   if (is_copied) changes_.copied_keys.insert(change.key);

@@ -61,7 +61,7 @@ class MapState {
   Transaction::Condition make_condition(std::string_view key) const;
   std::vector<std::string> list_keys() const;
   /// Returns the stored value of a key that is copied to all disks, or has kBackupPrefix,
-  /// kMonitoringPrefix or kReleasedNamePrefix.
+  /// kMonitoringPrefix, kReleasedNamePrefix or kIncarnationPrefix.
   const std::string* find_stored_value(std::string_view key) const;
   /// Returns the keys with `prefix` and their values, in the order of the keys. See
   /// find_stored_value.

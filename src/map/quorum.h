@@ -17,7 +17,7 @@ struct ReplicaResponse {
   bool is_verified = false;
   Revision map_revision = Revision::none;
   Revision peer_start_revision = Revision::none;
-  /// The version comes from a slot header, and later writes can be missing.
+  /// The version comes from a slot header or an earlier image, and later writes can be missing.
   bool is_salvaged = false;
   /// The disk can be an outdated copy, so it stands for no member that has not answered.
   bool is_relocated = false;

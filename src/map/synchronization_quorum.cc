@@ -13,7 +13,7 @@ DiskList SynchronizationQuorum::list_absent_disks(std::span<const DiskId> disks,
   DiskList absent_disks;
   std::ranges::copy_if(disks, std::back_inserter(absent_disks), [&](DiskId disk) {
     return find_answer(disk) == nullptr &&
-           std::min(get_presence(disk), DiskPresence::failed) == presence;
+           std::min(get_presence(disk).presence, DiskPresence::failed) == presence;
   });
   return absent_disks;
 }
@@ -37,12 +37,21 @@ bool SynchronizationQuorum::has_witness(const DiskList& copy_set,
   if (!list_absent_disks(copy_set, DiskPresence::offline, get_presence).empty()) return false;
   if (count_reliable(copy_set) > 0) return true;
   if (list_absent_disks(copy_set, DiskPresence::failed, get_presence).size() < copy_set.size()) {
-    // The omitted member has every acknowledged write, and no further disk can respond.
-    return copy_set.size() < kReplicaCount && count_reliable(entry.current) > 0 &&
-           list_absent_disks(copy_set, DiskPresence::failed, get_presence).empty();
+    return false;
   }
   return current_count >= kMajority || (std::ranges::equal(copy_set, entry.current) &&
                                         count_reliable(entry.synchronized_members) > 0);
+}
+
+/// An operator can have taken one partitioned server for a lost one.
+bool SynchronizationQuorum::can_be_served_elsewhere(const PresenceLookup& get_presence) const {
+  const ReplicaSet& current = get_entry().current;
+  const bool has_assumed_failure =
+      std::ranges::any_of(list_absent_disks(current, DiskPresence::failed, get_presence),
+                          [&](DiskId disk) { return get_presence(disk).is_failure_assumed; });
+  return list_absent_disks(current, DiskPresence::offline, get_presence).size() +
+             (has_assumed_failure ? 1 : 0) >=
+         kMajority;
 }
 
 bool SynchronizationQuorum::can_synchronize(const PresenceLookup& get_presence) const {
@@ -52,18 +61,17 @@ bool SynchronizationQuorum::can_synchronize(const PresenceLookup& get_presence) 
   if (!list_absent_disks(entry.get_members(), DiskPresence::online, get_presence).empty()) {
     return false;
   }
-  // Two offline members of `current` could go on serving reads at an earlier epoch.
-  return list_absent_disks(entry.current, DiskPresence::offline, get_presence).size() < kMajority &&
-         std::ranges::all_of(
-             entry.get_saving_sets(),
-             [&](const DiskList& copy_set) { return has_witness(copy_set, get_presence); });
+  return !can_be_served_elsewhere(get_presence) &&
+         std::ranges::all_of(entry.get_saving_sets(), [&](const DiskList& copy_set) {
+           return has_witness(copy_set, get_presence);
+         });
 }
 
 DiskList SynchronizationQuorum::list_awaited_members(const PresenceLookup& get_presence) const {
   if (get_read_floor()) return {};
   const ExtentEntry& entry = get_entry();
   DiskList awaited = list_absent_disks(entry.current, DiskPresence::offline, get_presence);
-  if (awaited.size() >= kMajority) return awaited;
+  if (can_be_served_elsewhere(get_presence)) return awaited;
   for (const DiskList& copy_set : entry.get_saving_sets()) {
     awaited = list_absent_disks(copy_set, DiskPresence::offline, get_presence);
     if (!awaited.empty() && !has_witness(copy_set, get_presence)) return awaited;
@@ -73,7 +81,7 @@ DiskList SynchronizationQuorum::list_awaited_members(const PresenceLookup& get_p
 
 bool SynchronizationQuorum::is_exhaustive(const PresenceLookup& get_presence) const {
   return std::ranges::all_of(get_entry().get_members(), [&](DiskId disk) {
-    return find_answer(disk) != nullptr || get_presence(disk) >= DiskPresence::failed;
+    return find_answer(disk) != nullptr || get_presence(disk).presence >= DiskPresence::failed;
   });
 }
 
@@ -98,6 +106,15 @@ Version SynchronizationQuorum::get_exhaustive_floor() const {
     floor = std::max(floor, get_highest_saved_version(copy_set));
   }
   return std::min(floor, get_synchronization_floor());
+}
+
+Version SynchronizationQuorum::get_required_version(DiskId disk, bool is_exhaustive) const {
+  const ReplicaResponse* response = find_answer(disk);
+  if (response != nullptr && response->is_salvaged &&
+      response->version > get_synchronization_floor()) {
+    return get_highest_version();
+  }
+  return is_exhaustive ? get_exhaustive_floor() : get_synchronization_floor();
 }
 
 bool SynchronizationQuorum::can_be_saved_above(Version version) const {

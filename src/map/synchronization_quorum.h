@@ -9,9 +9,13 @@ namespace evac {
 /// A Quorum with the rules of docs/design/synchronization.md.
 class SynchronizationQuorum : public Quorum {
  public:
-  /// Returns what the map records about a disk. DiskPresence::failed must have been recorded at the
-  /// epoch of the entry or later.
-  using PresenceLookup = std::function<DiskPresence(DiskId)>;
+  /// What the map records about a disk. DiskPresence::failed must have been recorded at the epoch
+  /// of the entry or later.
+  struct MemberPresence {
+    DiskPresence presence = DiskPresence::online;
+    bool is_failure_assumed = false;
+  };
+  using PresenceLookup = std::function<MemberPresence(DiskId)>;
 
   using Quorum::Quorum;
 
@@ -29,6 +33,10 @@ class SynchronizationQuorum : public Quorum {
   /// Like get_synchronization_floor, but lower where exhaustive responses prove that a version was
   /// never saved. It applies only if no higher version is readable.
   Version get_exhaustive_floor() const;
+  /// Returns the lowest version with which the synchronization of `disk` may complete. A salvaged
+  /// version above the read floor can be a discarded write that a higher one keeps from being
+  /// disproved, so the highest version has to replace it.
+  Version get_required_version(DiskId disk, bool is_exhaustive) const;
   /// False if each copy set has a verified member that holds nothing above `version`.
   bool can_be_saved_above(Version version) const;
 
@@ -42,6 +50,8 @@ class SynchronizationQuorum : public Quorum {
   /// True if the responses include every version that `copy_set` has saved, or nothing is left to
   /// wait for.
   bool has_witness(const DiskList& copy_set, const PresenceLookup& get_presence) const;
+  /// True if two absent members of `current` can go on serving reads at an earlier epoch.
+  bool can_be_served_elsewhere(const PresenceLookup& get_presence) const;
   /// True if `disk` has responded, and is neither salvaged nor a possible clone.
   bool is_reliable(DiskId disk) const;
   /// Returns those of `disks` that have not responded and have `presence`.

@@ -21,6 +21,8 @@ struct DiskLocation {
   /// A revision at which the map recorded this.
   Revision revision = Revision::none;
   bool is_nearly_full = false;
+  /// As in DiskRecord.
+  bool is_failure_assumed = false;
 };
 
 /// Returns the current record of a volume, and commits nothing.

@@ -15,8 +15,12 @@ void DiskDirectory::add_locations(const std::vector<DiskLocation>& locations) {
   for (const DiskLocation& location : locations) {
     Route& route = routes_[location.disk];
     // The map lags behind the disk's own answers, so only those clear the state.
-    route = {&connections_.get_client(location.address), location.presence, location.revision,
-             location.is_nearly_full || route.is_nearly_full, get_now()};
+    route = {&connections_.get_client(location.address),
+             location.presence,
+             location.revision,
+             location.is_nearly_full || route.is_nearly_full,
+             get_now(),
+             location.is_failure_assumed};
   }
 }
 
@@ -62,6 +66,15 @@ DiskPresence DiskDirectory::get_presence(DiskId disk, Revision minimum_revision)
   const Route& route = found->second;
   return route.revision >= minimum_revision ? route.presence
                                             : std::min(route.presence, DiskPresence::offline);
+}
+
+SynchronizationQuorum::PresenceLookup DiskDirectory::make_presence_lookup(
+    Revision minimum_revision) const {
+  return [this, minimum_revision](DiskId disk) -> SynchronizationQuorum::MemberPresence {
+    const auto found = routes_.find(disk);
+    return {get_presence(disk, minimum_revision),
+            found != routes_.end() && found->second.is_failure_assumed};
+  };
 }
 
 bool DiskDirectory::may_be_full(DiskId disk) const {

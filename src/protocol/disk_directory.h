@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "map/synchronization_quorum.h"
 #include "protocol/client_messages.h"
 #include "protocol/controller_client.h"
 #include "protocol/storage_messages.h"
@@ -51,6 +52,8 @@ class DiskDirectory {
   /// A disk that was lost as of a revision below `minimum_revision` may have returned since, so it
   /// counts only as offline.
   DiskPresence get_presence(DiskId disk, Revision minimum_revision) const;
+  /// The result uses `get_presence`, and must not outlive this object.
+  SynchronizationQuorum::PresenceLookup make_presence_lookup(Revision minimum_revision) const;
   /// True if `disk` was nearly full at its last answer or lookup, or that was too long ago.
   bool may_be_full(DiskId disk) const;
   void record_fullness(DiskId disk, bool is_nearly_full);
@@ -62,6 +65,7 @@ class DiskDirectory {
     Revision revision = Revision::none;
     bool is_nearly_full = false;
     TimePoint fullness_time;
+    bool is_failure_assumed = false;
   };
 
   void request_lookup(DiskId disk);

@@ -32,9 +32,11 @@ struct AcceptLossRequest {
 };
 
 /// Marks extents as lost in the present snapshots of their volume, before a shard serves salvaged
-/// blocks of them that no other member can confirm.
+/// blocks of them that no other member can confirm, and gives up the copies of their failed
+/// members.
 struct RecordSalvageRequest {
   static constexpr Method kMethod = Method::record_salvage;
+  static constexpr size_t kPositionalFieldCount = 3;
   struct Response {
     static constexpr size_t kPositionalFieldCount = 1;
 
@@ -49,6 +51,8 @@ struct RecordSalvageRequest {
   std::vector<uint32_t> unverified_indices;
   /// The disk's copies without a replica. Only those of unconfirmed extents count.
   std::vector<uint32_t> unassigned_indices;
+  /// The replicas that cannot be verified and have a failed member, with or without snapshots.
+  std::vector<uint32_t> incomplete_indices;
 };
 
 }  // namespace evac

@@ -78,10 +78,14 @@ struct ReconcileMapRequest {
 
 /// What one disk holds of an extent.
 struct ExtentHolding {
+  static constexpr size_t kPositionalFieldCount = 3;
+
   ExtentId extent;
   /// The latest entry that the disk has stored. `is_unconfirmed` is set if a later one had it.
   std::optional<ExtentEntry> entry;
   bool has_data = false;
+  /// Without `entry`: the epoch of the join under which the disk stores the data, if it is known.
+  std::optional<Epoch> join_epoch;
 };
 
 struct DiskInventory {

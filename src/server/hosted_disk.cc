@@ -135,6 +135,7 @@ void HostedDisk::complete_synchronization(Replica& replica, Epoch epoch,
                                           std::set<uint32_t> missing_indices) {
   EVAC_CHECK(epoch == replica.entry.epoch);
   replica.trust_.complete_synchronization(std::move(missing_indices));
+  incarnation.record_change();
   record_trust_change(replica);
 }
 

@@ -191,6 +191,7 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
       continue;
     }
     for (size_t index = 0; index < disks.size(); ++index) {
+      if (disks[index]->incarnation.needs_reopening()) co_return;
       const DiskInstruction& instruction = update.disks[index];
       if (instruction.is_revoked && !instruction.is_removed && !disks[index]->store->has_failed() &&
           !disks[index]->monitor.is_stalled() && !disks[index]->mirror.has_conflict()) {

@@ -433,7 +433,7 @@ Result<DiskInventory> read_inventory(const BlockStore& store) {
     inventory.extents.push_back({extent, std::move(entry), unrecorded_extents.erase(extent) > 0});
   }
   for (const ExtentId extent : unrecorded_extents) {
-    inventory.extents.push_back({extent, std::nullopt, true});
+    inventory.extents.push_back({extent, std::nullopt, true, store.find_join_epoch(extent)});
   }
   return inventory;
 }

@@ -44,8 +44,13 @@ TrustState compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, 
   const std::optional<ExtentEntry> stored = disk.mirror.find_stored_entry(extent);
   if (!stored && has_ambiguous_join(disk, extent, entry))
     record_rollback(disk, extent, kSalvagedKey);
-  if (contains_disk(entry.synchronized_members, disk.id) &&
-      !(stored && contains_disk(stored->synchronized_members, disk.id))) {
+  const bool may_precede_synchronization =
+      contains_disk(entry.synchronized_members, disk.id) &&
+      !(stored && contains_disk(stored->synchronized_members, disk.id));
+  const bool may_be_incomplete_clone = disk.store->is_relocated() &&
+                                       contains_disk(entry.current, disk.id) &&
+                                       !(stored && contains_disk(stored->current, disk.id));
+  if (may_precede_synchronization || may_be_incomplete_clone) {
     record_rollback(disk, extent, kRelocatedKey);
   }
   // A rebuilt map can merge several histories.

@@ -14,10 +14,6 @@ from test_mirroring import SMALL_CLUSTER
 from volume_data import assert_contents, create_filled_volume
 
 
-class SnapshotChanged(AssertionError):
-    pass
-
-
 def restart_without_journals(cluster, disks):
     """Kills all storage servers, and starts only those of `disks`."""
     cluster.kill_processes(*cluster.list_process_names("storage"))
@@ -118,7 +114,6 @@ def test_salvage_is_not_accepted_while_an_intact_member_is_offline(start_cluster
     assert_contents(cluster.connect("scans"), contents)
 
 
-@pytest.mark.xfail(raises=SnapshotChanged, strict=True, reason="a known issue")
 def test_snapshot_is_unchanged_by_a_failed_member_that_returns_after_a_salvage(start_cluster):
     cluster = start_cluster(disks_per_server=1, servers=3, racks=3)
     _, salvaged, absent = salvage_two_members(cluster)
@@ -132,5 +127,4 @@ def test_snapshot_is_unchanged_by_a_failed_member_that_returns_after_a_salvage(s
     wait_until(lambda: cluster.get_status()["min_copies"] == 3, "min_copies=3")
     # Each read must then ask the returned member.
     cluster.kill_processes(salvaged[0]["server"])
-    if connect_snapshot(cluster, "scans/later").pread(BLOCK_SIZE, 0) != expected:
-        raise SnapshotChanged
+    assert connect_snapshot(cluster, "scans/later").pread(BLOCK_SIZE, 0) == expected

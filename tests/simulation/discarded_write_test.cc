@@ -208,17 +208,8 @@ class RejoinBeforeUpgradeTest
     }
     co_return image;
   }
-};
 
-INSTANTIATE_TEST_SUITE_P(, RejoinBeforeUpgradeTest,
-                         testing::Combine(testing::Values(2, 3), testing::Bool(), testing::Bool()));
-
-TEST_P(RejoinBeforeUpgradeTest, RollbackBesideRestartRevivesNoWrite) {
-  run_gateways([&](VolumeClient& former_gateway, VolumeClient& gateway) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await (has_floor() ? abandon_write_above_floor(former_gateway)
-                                      : abandon_write(former_gateway)));
-    co_await sleep_for(kStartTime);
-    const MemoryDisk image = EVAC_CO_TRY(co_await make_old_image(gateway));
+  Task<Result<void>> expect_no_revival_after_rejoin(VolumeClient& gateway, MemoryDisk image) {
     EVAC_CO_TRY(co_await fail_disk(gateway, entry.current[0]));
     co_await wait_until_replaced(entry.current[0]);
     co_await fence_volume(gateway);
@@ -232,6 +223,63 @@ TEST_P(RejoinBeforeUpgradeTest, RollbackBesideRestartRevivesNoWrite) {
       const Block block = EVAC_CO_TRY(co_await read_replica(gateway, disk)).block;
       EXPECT_EQ(block.data.get_span().back(), std::byte{kAcknowledgedValue});
     }
+    co_return {};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, RejoinBeforeUpgradeTest,
+                         testing::Combine(testing::Values(2, 3), testing::Bool(), testing::Bool()));
+
+TEST_P(RejoinBeforeUpgradeTest, RollbackBesideRestartRevivesNoWrite) {
+  run_gateways([&](VolumeClient& former_gateway, VolumeClient& gateway) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await (has_floor() ? abandon_write_above_floor(former_gateway)
+                                      : abandon_write(former_gateway)));
+    co_await sleep_for(kStartTime);
+    MemoryDisk image = EVAC_CO_TRY(co_await make_old_image(gateway));
+    co_return co_await expect_no_revival_after_rejoin(gateway, std::move(image));
+  });
+}
+
+TEST_P(RejoinBeforeUpgradeTest, SalvageDuringTheMigrationRevivesNoWrite) {
+  run_gateways([&](VolumeClient& former_gateway, VolumeClient& gateway) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await (has_floor() ? abandon_write_above_floor(former_gateway)
+                                      : abandon_write(former_gateway)));
+    co_await sleep_for(kStartTime);
+    MemoryDisk image = EVAC_CO_TRY(co_await make_old_image(gateway));
+    erase_journal(image);
+    co_return co_await expect_no_revival_after_rejoin(gateway, std::move(image));
+  });
+}
+
+TEST_F(DiscardedWriteTest, FailedMemberThatReturnsAfterAnAcceptanceChangesNoRead) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const auto [first, second, failed] = entry.current;
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
+    std::array images{get_image(first), get_image(second)};
+    EVAC_CO_TRY(co_await owner->write(0, make_block(2)));
+    // Without a substitute, the failed disk stays a member.
+    for (Machine& server : cluster.get_servers()) {
+      const auto is_on_server = [&](DiskId disk) { return &get_server(disk) == &server; };
+      if (std::ranges::none_of(entry.current, is_on_server)) server.stop_process(StopKind::kill);
+    }
+    for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::kill);
+    for (const size_t index : {0, 1}) {
+      erase_journal(images[index]);
+      get_image(entry.current[index]) = images[index];
+      get_server(entry.current[index]).start_process();
+    }
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await other.get_controllers().call(
+        ChangeDisksRequest{DiskAction::mark_failed, {failed}, /*is_forced=*/true}));
+    EVAC_CO_TRY(co_await call_replica(other, first, Generation::none, AcceptSalvageRequest{}));
+    const Connection reader = co_await connect(other, "b", true);
+    co_await expect_reads(reader, kAcknowledgedValue);
+
+    get_server(failed).start_process();
+    co_await sleep_for(2 * kStartTime);
+    get_server(first).stop_process(StopKind::kill);
+    co_await expect_reads(reader, kAcknowledgedValue);
     co_return {};
   });
 }

@@ -154,6 +154,46 @@ TEST_F(SnapshotLossTest, AcceptedSalvageFailsOnlyTheExtentsThatItDecides) {
   });
 }
 
+/// The parameter tells whether the clones precede the snapshot.
+class AcceptedCloneTest : public SnapshotLossTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, AcceptedCloneTest, testing::Bool());
+
+TEST_P(AcceptedCloneTest, DamagesOnlyLaterSnapshots) {
+  run_operator([&]() -> Task<Result<void>> {
+    id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::vector<Machine*> members = list_members({id_, 0});
+    const auto get_image = [&](size_t index) -> MemoryDisk& {
+      return *cluster
+                  .get_slots()[static_cast<size_t>(std::ranges::find(cluster.get_servers(),
+                                                                     members[index]->get_host(),
+                                                                     &Machine::get_host) -
+                                                   cluster.get_servers().begin())]
+                  .image;
+    };
+    // No renewal of an incarnation reveals the clones.
+    co_await sleep_for(31s - get_wall_time().time_since_epoch() % 10s + 1s);
+    std::vector images{get_image(0), get_image(1), get_image(2)};
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    EVAC_CO_TRY(co_await call_controller(CreateSnapshotRequest{"scans", "first", base_}, 2min));
+    co_await sleep_for(1s);
+    stop_members({id_, 0});
+    if (!GetParam()) images = {get_image(0), get_image(1), get_image(2)};
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      get_image(index) = images[(index + 1) % kReplicaCount];
+    }
+    co_await start_servers(members);
+    co_await sleep_for(kStartTime);
+    RpcClientPool connections(*client_network);
+    const MapState state = load_map();
+    const DiskRecord& disk = *state.find_disk(state.find_entry({id_, 0})->current[0]);
+    EVAC_CO_TRY(
+        co_await connections.get_client(disk.address).call(AcceptSalvageRequest{{disk.id}}));
+    EVAC_CO_TRY(co_await expect_value("scans", GetParam() ? 1 : 2, 1));
+    co_return co_await expect_value("scans/first", GetParam() ? -1 : 2, 1);
+  });
+}
+
 TEST_F(SnapshotLossTest, SalvageThatIsAcceptedAfterARebuildDoesTheSame) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_history());

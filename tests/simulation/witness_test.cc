@@ -132,6 +132,36 @@ TEST_F(WitnessTest, VerifiedSurvivorWaitsForOneOfTwoOfflineMembers) {
   });
 }
 
+TEST_F(WitnessTest, MistakenFailureOfAPartitionedServerLetsNoClientReadOldData) {
+  run_after_write([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto [mistaken, offline, survivor] = entry.current;
+    for (const DiskId disk : {mistaken, offline}) {
+      for (std::deque<Machine>* machines : {&cluster.get_servers(), &cluster.get_controllers()}) {
+        for (const Machine& machine : *machines) {
+          if (&machine == &get_server(mistaken) || &machine == &get_server(offline)) continue;
+          fabric.block_link(get_server(disk).get_host(), machine.get_host());
+          fabric.block_link(machine.get_host(), get_server(disk).get_host());
+        }
+      }
+    }
+    co_await sleep_for(kStartTime);
+    ChangeDisksRequest request{DiskAction::mark_failed, {mistaken}, /*is_forced=*/true};
+    EVAC_CO_TRY(co_await client.get_controllers().call(request));
+    co_await sleep_for(30s);
+    // The two still form a read quorum of the first entry, so no other set may take writes.
+    EXPECT_EQ(map.find_entry(extent)->current, entry.current);
+    EXPECT_THAT((co_await find_wait_check(client)).message,
+                testing::HasSubstr(fmt::format("{} on", offline)));
+
+    for (const DiskId disk : {mistaken, offline}) get_server(disk).stop_process(StopKind::kill);
+    request.disks = {offline};
+    EVAC_CO_TRY(co_await client.get_controllers().call(request));
+    co_await wait_until_replaced(mistaken);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_block()), kFirstValue);
+    co_return {};
+  });
+}
+
 /// The parameter tells whether the target of the move is rolled back.
 class TargetWitnessTest : public WitnessTest, public testing::WithParamInterface<bool> {};
 
@@ -276,6 +306,23 @@ TEST_F(ShortSetLossTest, OmittedMemberAndARestartedOneWaitForTheOfflineMember) {
     }));
     co_await expect_wait_for_disk(client, entry.current[1]);
     EXPECT_EQ(EVAC_CO_TRY(co_await read_block()), kSecondValue);
+    co_return {};
+  });
+}
+
+TEST_F(ShortSetLossTest, TwoOldClonesServeNoOlderValueUntilOneIsAccepted) {
+  run_after_write([&](VolumeClient& client) -> Task<Result<void>> {
+    const MemoryDisk second_image = get_image(entry.current[1]);
+    EXPECT_FALSE(co_await read_after_faults(client, [&](DiskId first, DiskId second) {
+      for (const DiskId disk : {first, second}) get_server(disk).stop_process(StopKind::power_loss);
+      get_image(first) = second_image;
+      get_image(second) = *old_image;
+      for (const DiskId disk : {first, second}) get_server(disk).start_process();
+    }));
+    co_await wait_until_serving(client, entry.current[0]);
+    EVAC_CO_TRY(
+        co_await call_replica(client, entry.current[0], Generation::none, AcceptSalvageRequest{}));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_block()), kFirstValue);
     co_return {};
   });
 }

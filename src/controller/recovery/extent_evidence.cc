@@ -62,7 +62,7 @@ bool has_followed_snapshots(const ExtentEvidence::Context& context, uint32_t sou
 }  // namespace
 
 void ExtentEvidence::add_holding(uint32_t source_index, ExtentHolding holding) {
-  Claim& claim = claims_.emplace_back(source_index, kNoEntry, holding.has_data);
+  Claim& claim = claims_.emplace_back(source_index, kNoEntry, holding.has_data, holding.join_epoch);
   if (!holding.entry) return;
   claim.entry_index =
       static_cast<uint16_t>(std::ranges::find(entries_, *holding.entry) - entries_.begin());
@@ -127,13 +127,73 @@ bool ExtentEvidence::has_excluded_write_set(const Context& context, const Extent
          std::cmp_equal(std::ranges::count_if(claims_, is_excluded), kReplicaCount);
 }
 
+const ExtentEntry& ExtentEvidence::get_latest_entry() const {
+  return *std::ranges::max_element(entries_, {}, &ExtentEntry::epoch);
+}
+
+bool ExtentEvidence::is_unlisted(const Context& context, const Claim& claim) const {
+  const DiskId disk = context.source_ids[claim.source_index];
+  if (find_entry(claim) != nullptr || !has_entry() || !context.table.get_disk(disk).is_present) {
+    return false;
+  }
+  const ExtentEntry& latest = get_latest_entry();
+  return !latest.has_member(disk) ||
+         (claim.join_epoch &&
+          (*claim.join_epoch > latest.epoch || *claim.join_epoch < latest.get_join_epoch(disk)));
+}
+
+size_t ExtentEvidence::count_unlisted_claims(const Context& context) const {
+  return std::ranges::count_if(claims_,
+                               [&](const Claim& claim) { return is_unlisted(context, claim); });
+}
+
+/// A membership that began before the latest entry has ended, unless it is of another history. That
+/// history has a whole write set outside the entry, or a rebuild has missed the disk.
+bool ExtentEvidence::is_unlisted_claim_superseded(const Context& context,
+                                                  const Claim& claim) const {
+  if (!claim.join_epoch) return false;
+  const ExtentEntry& latest = get_latest_entry();
+  if (precedes_accepted_loss(latest, {*claim.join_epoch})) return true;
+  const auto may_follow_entry = [&](const Claim& other) {
+    return is_unlisted(context, other) && (!other.join_epoch || *other.join_epoch > latest.epoch);
+  };
+  return !context.has_missing_disk && count_unlisted_claims(context) < kReplicaCount &&
+         !context.table.get_disk(context.source_ids[claim.source_index]).record.is_unreconciled &&
+         std::ranges::none_of(claims_, may_follow_entry);
+}
+
+bool ExtentEvidence::has_unknown_membership(const Context& context) const {
+  const auto is_any_holder = [&](const Claim& claim) { return is_holder(context, claim); };
+  if (!has_entry()) {
+    return std::cmp_greater(std::ranges::count_if(claims_, is_any_holder), kReplicaCount);
+  }
+  const ExtentEntry& latest = get_latest_entry();
+  const auto count_current_claims = [&](bool has_stored_entry) -> size_t {
+    return std::ranges::count_if(claims_, [&](const Claim& claim) {
+      return (find_entry(claim) != nullptr) == has_stored_entry &&
+             contains_disk(latest.current, context.source_ids[claim.source_index]);
+    });
+  };
+  // The target of a move can store data before any disk has the entry of that transition. The
+  // members that stay store or erase their entries before its cutover.
+  const bool precedes_cutover = count_current_claims(true) >= kMajority &&
+                                count_current_claims(false) == 0 &&
+                                count_unlisted_claims(context) < kReplicaCount;
+  return std::ranges::any_of(claims_, [&](const Claim& claim) {
+    return is_unlisted(context, claim) && is_holder(context, claim) &&
+           !(precedes_cutover && claim.join_epoch > latest.epoch);
+  });
+}
+
 /// A higher epoch alone proves nothing, because a rolled-back map can have issued it. A disk that
 /// took part in the claim's entry has to store it or to have taken part in its cutover, or it has
 /// to descend from that entry or follow an accepted loss, unless the claim's entry has been
 /// replaced in its own history.
 bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) const {
   const ExtentEntry* entry = find_entry(claim);
-  if (entry == nullptr) return false;
+  if (entry == nullptr) {
+    return is_unlisted(context, claim) && is_unlisted_claim_superseded(context, claim);
+  }
   return std::ranges::any_of(claims_, [&](const Claim& other) {
     const ExtentEntry* later = find_entry(other);
     if (later == nullptr || later->epoch <= entry->epoch || !is_included(context, *later, claim) ||
@@ -156,7 +216,7 @@ bool ExtentEvidence::is_holder(const Context& context, const Claim& claim) const
 
 bool ExtentEvidence::has_diverged_histories(const Context& context) const {
   if (entries_.size() < 2) return false;
-  const ExtentEntry& latest = *std::ranges::max_element(entries_, {}, &ExtentEntry::epoch);
+  const ExtentEntry& latest = get_latest_entry();
   return std::ranges::any_of(claims_, [&](const Claim& claim) {
     const ExtentEntry* stored = find_entry(claim);
     // An earlier reconciliation has taken in the copies that `latest` includes.
@@ -173,8 +233,9 @@ bool ExtentEvidence::has_diverged_histories(const Context& context) const {
 }
 
 bool ExtentEvidence::has_unrelated_copy(const Context& context) const {
+  if (has_unknown_membership(context)) return true;
   if (entries_.size() < 2) return false;
-  const ExtentEntry& latest = *std::ranges::max_element(entries_, {}, &ExtentEntry::epoch);
+  const ExtentEntry& latest = get_latest_entry();
   return std::ranges::any_of(claims_, [&](const Claim& claim) {
     const ExtentEntry* stored = find_entry(claim);
     if (stored == nullptr || !claim.has_data || !is_included(context, latest, claim)) return false;

@@ -70,6 +70,8 @@ class ExtentEvidence {
     uint32_t source_index = 0;
     uint16_t entry_index = kNoEntry;
     bool has_data = false;
+    /// As in ExtentHolding.
+    std::optional<Epoch> join_epoch;
   };
 
   const ExtentEntry* find_entry(const Claim& claim) const;
@@ -84,6 +86,15 @@ class ExtentEvidence {
   /// is outside `later`, which then cannot have its writes.
   bool has_excluded_write_set(const Context& context, const ExtentEntry& entry,
                               const ExtentEntry& later) const;
+  /// Precondition: `has_entry()`.
+  const ExtentEntry& get_latest_entry() const;
+  /// True if `claim` has no entry, and its data is of no membership that the latest entry records.
+  bool is_unlisted(const Context& context, const Claim& claim) const;
+  size_t count_unlisted_claims(const Context& context) const;
+  /// Precondition: `is_unlisted(context, claim)`.
+  bool is_unlisted_claim_superseded(const Context& context, const Claim& claim) const;
+  /// True if a holder without an entry can be a former member as well as a present one.
+  bool has_unknown_membership(const Context& context) const;
   bool is_superseded(const Context& context, const Claim& claim) const;
   bool is_holder(const Context& context, const Claim& claim) const;
   void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;

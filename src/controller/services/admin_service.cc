@@ -106,6 +106,8 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       if (fleet.is_readable(fleet.get_disk(record.id))) {
         return make_error(ErrorCode::conflict, "{} is in service; drain it instead", record.id);
       }
+      if (!record.is_lost())
+        record.is_failure_assumed = !fleet.is_responsive(fleet.get_disk(record.id));
       return std::exchange(record.presence, DiskPresence::failed) != DiskPresence::failed ? "failed"
                                                                                           : "";
   }

@@ -23,7 +23,10 @@ void AwaitedDisks::add_extent(ExtentId extent, const ExtentEntry& entry) {
 
 bool AwaitedDisks::add_awaited_servers(const SynchronizationQuorum& quorum) {
   const DiskList awaited_disks =
-      quorum.list_awaited_members([&](DiskId id) { return fleet_.get_disk(id).record.presence; });
+      quorum.list_awaited_members([&](DiskId id) -> SynchronizationQuorum::MemberPresence {
+        const DiskRecord& record = fleet_.get_disk(id).record;
+        return {record.presence, record.is_failure_assumed};
+      });
   if (awaited_disks.empty()) return false;
   NameSet servers;
   for (const DiskId id : awaited_disks) {

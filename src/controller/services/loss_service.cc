@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
 #include <set>
 
 #include "controller/map/volume_update.h"
@@ -86,6 +87,35 @@ Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& sta
     std::ranges::sort(copy_set);
   }
   return entry.start_transition(*disks);
+}
+
+/// Gives the failed members of `extents`, which share a page, new joins. The versions of a member
+/// that returns would otherwise replace those that an operator has accepted.
+void rejoin_failed_members(const MapState& state, std::span<const ExtentId> extents,
+                           Transaction& transaction) {
+  ExtentPage page = state.decode_page(extents.front());
+  std::set<DiskId> rejoined_disks;
+  for (const ExtentId extent : extents) {
+    const FoundEntry entry = state.find_entry(extent);
+    if (entry == nullptr || entry->is_unconfirmed) continue;
+    DiskList disks;
+    std::ranges::copy_if(entry->get_members(), std::back_inserter(disks), [&](DiskId disk) {
+      // A later join is that of an earlier attempt.
+      return state.find_disk(disk)->is_lost() &&
+             entry->get_join(disk).revision < state.make_condition(make_disk_key(disk)).revision;
+    });
+    if (disks.empty()) continue;
+    ExtentEntry& rejoined = page[extent.index % kEntriesPerPage];
+    rejoined = entry->rejoin_members(disks, state.get_revision());
+    record_accepted_loss(rejoined);
+    rejoined_disks.insert(disks.begin(), disks.end());
+  }
+  if (rejoined_disks.empty()) return;
+  add_guarded_change(transaction, state, encode_record(make_page_key(extents.front()), page));
+  // A member that returns meanwhile keeps its copy.
+  for (const DiskId disk : rejoined_disks) {
+    transaction.conditions.push_back(state.make_condition(make_disk_key(disk)));
+  }
 }
 
 }  // namespace
@@ -179,6 +209,19 @@ Task<Result<RecordSalvageRequest::Response>> LossService::record_salvage(
         if (volume.layers != stored->layers) add_volume_change(transaction, state, volume);
         return {};
       }));
+  std::map<ExtentId, std::vector<ExtentId>> pages;
+  for (const uint32_t index : request.incomplete_indices) {
+    const ExtentId extent{request.volume, index};
+    pages[get_page_start(extent)].push_back(extent);
+  }
+  for (const auto& [start, extents] : pages) {
+    EVAC_CO_TRY(co_await controller_.update_map(
+        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          if (state.find_entry(start) != nullptr)
+            rejoin_failed_members(state, extents, transaction);
+          return {};
+        }));
+  }
   const MapState& state = controller_.get_map();
   const auto is_unknown = [&](uint32_t index) {
     return state.find_volume(request.volume) == nullptr ||

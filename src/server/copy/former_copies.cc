@@ -52,8 +52,7 @@ class Restoration {
     if (!quorum.get_read_floor()) {
       co_await shard_.directory.refresh_locations(observed_.entry.get_members());
     }
-    if (!quorum.can_synchronize(
-            [&](DiskId disk) { return shard_.directory.get_presence(disk, observed_.revision); })) {
+    if (!quorum.can_synchronize(shard_.directory.make_presence_lookup(observed_.revision))) {
       co_return {};
     }
     std::set<uint32_t> earlier_indices = list_stored_indices(*disk_.store, extent_);

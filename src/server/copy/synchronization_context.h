@@ -20,7 +20,7 @@ struct SynchronizationContext {
     return shard.directory.get_presence(member, observed.revision);
   }
   SynchronizationQuorum::PresenceLookup make_presence_lookup() const {
-    return [this](DiskId member) { return get_presence(member); };
+    return shard.directory.make_presence_lookup(observed.revision);
   }
   bool is_unreachable(DiskId member) const {
     const RpcClient* connection = shard.directory.find_connection(member);

@@ -151,8 +151,9 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
   end_unlocking();
   auto store = EVAC_CO_TRY(co_await context_.open_store(path, std::move(disk.device), options));
   // The device can be an outdated copy, so its blocks prove nothing until a peer confirms them.
-  if (is_relocated) {
-    EVAC_CO_TRY(store->get_records().put_record(std::string(kRelocatedKey), ""));
+  if (is_relocated && !store->is_relocated()) {
+    EVAC_CO_TRY(store->get_records().put_record(std::string(kRelocatedKey),
+                                                encode_value(store->get_map_revision())));
     EVAC_CO_TRY(co_await store->get_records().commit_records());
   }
   co_return store;

@@ -26,6 +26,7 @@ class DiskRegistrar {
     /// Null for a path that holds no usable disk.
     std::unique_ptr<BlockStore> store;
     std::optional<Result<DiskId>> result;
+    Incarnation recorded_incarnation;
   };
 
   std::vector<DiskSpecification> list_own_disks() const;

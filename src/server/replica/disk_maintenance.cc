@@ -125,6 +125,9 @@ Task<void> verify_expedited_replicas(ShardState& shard, HostedDisk& disk) {
 
 Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   TaskScope tasks;
+  if (!disk.store->get_superblock().is_log_device()) {
+    tasks.spawn(disk.incarnation.run_renewals(shard.controllers, shard.instance));
+  }
   tasks.spawn(synchronize_degraded_replicas(shard, disk));
   tasks.spawn(restore_from_former_copies(shard, disk));
   tasks.spawn(reclaim_trim_records(shard, disk));

@@ -35,6 +35,7 @@ Task<Result<ReplicaStatus>> run_admitted_write(const RequestTarget& target,
   const ScopeExit complete([&] { replica.write_completed.notify_all(); });
   ++target.disk->client_request_count;
   const Result<void> result = co_await write(*target.disk->store);
+  target.disk->incarnation.record_change();
   if (!result) {
     for (const Block& block : blocks) target.disk->record_failed_write(replica, generation, block);
   }

@@ -88,7 +88,8 @@ Task<Result<PrepareBlockRequest::Response>> ResolutionService::prepare_block(
   response.promise = promise;
   response.ballot_state =
       get_ballot_state(shard_.view, *target.disk, *target.replica, request.index, response.version);
-  response.is_salvaged = !target.replica->get_trust().is_verified() && store.is_salvaged();
+  response.is_salvaged =
+      !target.replica->get_trust().is_verified() && store.is_salvaged_or_outdated();
   response.is_index_filling = store.get_trim_pressure() == TrimPressure::index_space;
   co_return response;
 }

@@ -32,8 +32,25 @@ Result<void> check_acceptance(const HostedDisk& disk, bool is_forced) {
 bool may_have_lost_records(const BlockStore& store) {
   const RecordStore::Records& records = store.get_records().list_records();
   const auto mark = records.find(kSalvagedKey);
-  return mark != records.end() &&
-         (mark->second != kMissingRingCause || !store.get_log_statistics().missing_hosts.empty());
+  return store.is_outdated() ||
+         (mark != records.end() &&
+          (mark->second != kMissingRingCause || !store.get_log_statistics().missing_hosts.empty()));
+}
+
+bool may_lack_writes(const BlockStore& store) {
+  return may_have_lost_records(store) || store.is_relocated();
+}
+
+/// A possible clone has the contents of the snapshots that were ready when it left its server.
+bool may_lack_snapshot_writes(const ShardState& shard, const BlockStore& store, VolumeId volume) {
+  if (may_have_lost_records(store)) return true;
+  const RecordStore::Records& records = store.get_records().list_records();
+  const auto mark = records.find(kRelocatedKey);
+  if (mark == records.end()) return false;
+  // The view lacks the volume of an unassigned copy.
+  const Revision layers_revision = shard.view.get_layers_revision(volume);
+  return layers_revision == Revision::none ||
+         layers_revision > decode_value<Revision>(mark->second).value_or(Revision::none);
 }
 
 /// Returns the other members of the unverified extents, after a lookup of their presence.
@@ -73,7 +90,7 @@ Task<Result<void>> check_member_logs(ShardState& shard, DiskId accepted_disk, Di
 /// ErrorCode::retry, because the map can lag behind a return.
 Result<void> check_members_present(const ShardState& shard, const HostedDisk& disk,
                                    const DiskList& members) {
-  if (!may_have_lost_records(*disk.store)) return {};
+  if (!may_lack_writes(*disk.store)) return {};
   for (const DiskId member : members) {
     if (shard.directory.get_presence(member, Revision::none) != DiskPresence::offline) continue;
     return make_error(ErrorCode::retry,
@@ -87,8 +104,8 @@ Result<void> check_members_present(const ShardState& shard, const HostedDisk& di
 /// Lists the unverified replicas that a snapshot can still read.
 std::vector<ExtentId> list_doubtful_extents(const ShardState& shard, const HostedDisk& disk) {
   std::vector<ExtentId> extents;
-  if (!may_have_lost_records(*disk.store)) return extents;
   for (const ExtentId extent : disk.unverified_extents) {
+    if (!may_lack_snapshot_writes(shard, *disk.store, extent.volume)) continue;
     if (shard.view.get_layers(extent.volume).needs_loss_record(extent.index)) {
       extents.push_back(extent);
     }
@@ -96,10 +113,10 @@ std::vector<ExtentId> list_doubtful_extents(const ShardState& shard, const Hoste
   return extents;
 }
 
-/// An extent that its other members can confirm keeps its snapshots. ErrorCode::retry if a
+/// An extent that its other members can confirm needs no acceptance. ErrorCode::retry if a
 /// synchronization has ended without deciding that.
-Task<Result<void>> synchronize_doubtful_extents(ShardState& shard, HostedDisk& disk) {
-  const std::vector<ExtentId> extents = list_doubtful_extents(shard, disk);
+Task<Result<void>> synchronize_unverified_extents(ShardState& shard, HostedDisk& disk) {
+  const std::vector extents(disk.unverified_extents.begin(), disk.unverified_extents.end());
   co_return co_await run_concurrently(
       extents.size(), kSalvagedExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
         const ExtentId extent = extents[index];
@@ -118,14 +135,26 @@ Task<Result<void>> synchronize_doubtful_extents(ShardState& shard, HostedDisk& d
 }
 
 /// The view then has the losses, and so has each member that synchronizes with this disk.
-Task<Result<void>> record_snapshot_losses(ShardState& shard, HostedDisk& disk) {
+/// Call it after look_up_other_members.
+Task<Result<void>> record_losses(ShardState& shard, HostedDisk& disk) {
   std::map<VolumeId, RecordSalvageRequest> requests;
   for (const ExtentId extent : list_doubtful_extents(shard, disk)) {
     requests[extent.volume].unverified_indices.push_back(extent.index);
   }
   for (const ExtentId extent : disk.store->list_extents()) {
-    if (!may_have_lost_records(*disk.store) || disk.replicas.contains(extent)) continue;
-    requests[extent.volume].unassigned_indices.push_back(extent.index);
+    if (!disk.replicas.contains(extent) &&
+        may_lack_snapshot_writes(shard, *disk.store, extent.volume)) {
+      requests[extent.volume].unassigned_indices.push_back(extent.index);
+    }
+  }
+  const auto is_failed = [&](DiskId member) {
+    return shard.directory.get_presence(member, Revision::none) >= DiskPresence::failed;
+  };
+  for (const ExtentId extent : disk.unverified_extents) {
+    if (may_lack_writes(*disk.store) &&
+        std::ranges::any_of(disk.replicas.at(extent)->entry.get_members(), is_failed)) {
+      requests[extent.volume].incomplete_indices.push_back(extent.index);
+    }
   }
   for (auto& [volume, request] : requests) {
     request.volume = volume;
@@ -152,12 +181,12 @@ Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk, b
     co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks", disk.id);
   }
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
-  EVAC_CO_TRY(co_await synchronize_doubtful_extents(shard, disk));
+  EVAC_CO_TRY(co_await synchronize_unverified_extents(shard, disk));
   const DiskList members = co_await look_up_other_members(shard, disk);
   EVAC_CO_TRY(check_members_present(shard, disk, members));
   if (!is_forced) EVAC_CO_TRY(co_await check_member_logs(shard, disk.id, members));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
-  EVAC_CO_TRY(co_await record_snapshot_losses(shard, disk));
+  EVAC_CO_TRY(co_await record_losses(shard, disk));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
   if (!list_doubtful_extents(shard, disk).empty()) {
     co_return make_error(ErrorCode::retry, "the extents or snapshots on {} have changed", disk.id);

@@ -81,7 +81,8 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
                                                kMaximumExtentBlocks));
   const BlockStore& store = *target.disk->store;
   response.summary = store.get_summary(request.header.extent);
-  response.is_salvaged = !target.replica->get_trust().is_verified() && store.is_salvaged();
+  response.is_salvaged =
+      !target.replica->get_trust().is_verified() && store.is_salvaged_or_outdated();
   response.is_relocated = !target.replica->get_trust().is_verified() && store.is_relocated();
   response.is_joining = target.replica->get_trust().get_state() == TrustState::joining;
   response.has_all_versions = target.replica->synchronized_epoch == request.header.epoch;

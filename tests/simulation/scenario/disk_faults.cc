@@ -43,6 +43,11 @@ Task<void> DiskFaults::delay_flash_device(const Target& target) {
 Task<void> DiskFaults::roll_back_disk() {
   for (Target& target : draw_targets(1)) {
     MemoryDisk old_image = *target.slot->image;
+    // An image from before a restart has an earlier incarnation.
+    if (simulator_.get_random().draw_bool(0.5)) {
+      co_await restart_server(target, [] {});
+      co_await wait_until_recorded(target, false);
+    }
     co_await sleep_for(simulator_.draw_duration(10ms, testbed_.plan.fault_phase / 3));
     co_await wait_for_burst(simulator_, testbed_.plan);
     // The answers that the disk gives now meet their peers' answers only after the rollback.

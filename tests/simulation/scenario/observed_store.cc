@@ -235,6 +235,9 @@ class ObservedStore final : public BlockStore {
   bool has_former_join(ExtentId extent, ReplicaJoin join) const override {
     return inner_->has_former_join(extent, join);
   }
+  std::optional<Epoch> find_join_epoch(ExtentId extent) const override {
+    return inner_->find_join_epoch(extent);
+  }
   void join_extent(ExtentId extent, ReplicaJoin join) override {
     const bool is_dropped = inner_->has_former_join(extent, join);
     if (is_dropped) observer_.observe_change(*inner_, extent);

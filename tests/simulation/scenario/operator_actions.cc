@@ -100,6 +100,7 @@ Task<void> OperatorActions::restore_cluster_health() {
     if (volume.is_deleted) co_await delete_volume(volume);
   }
   co_await resolve_lost_short_sets(testbed_, controllers_);
+  co_await resolve_unconfirmed_short_sets(testbed_, controllers_, connections_);
   std::set<std::string> usable_racks;
   for (const auto& [id, disk] : testbed_.map.get_disks()) {
     // An offline disk returns by itself.

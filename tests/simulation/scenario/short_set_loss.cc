@@ -2,6 +2,7 @@
 
 #include "protocol/admin_messages.h"
 #include "protocol/loss_messages.h"
+#include "protocol/storage_messages.h"
 
 namespace evac::simulation {
 namespace {
@@ -25,6 +26,16 @@ DiskSlot* find_slot_of_lost_short_set(Testbed& testbed, ExtentId extent) {
     }
   }
   return nullptr;
+}
+
+std::vector<DiskList> list_short_sets(const Testbed& testbed) {
+  std::vector<DiskList> short_sets;
+  for (const ExtentId extent : testbed.map.get_moving_extents()) {
+    for (const DiskList& disks : testbed.map.find_entry(extent)->get_saving_sets()) {
+      if (disks.size() < kReplicaCount) short_sets.push_back(disks);
+    }
+  }
+  return short_sets;
 }
 
 }  // namespace
@@ -63,6 +74,28 @@ Task<void> resolve_lost_short_sets(Testbed& testbed, ControllerClient& controlle
   testbed.get_server(slot).stop_process(StopKind::kill);
   slot.faults.is_dead = false;
   testbed.get_server(slot).start_process();
+}
+
+Task<void> resolve_unconfirmed_short_sets(Testbed& testbed, ControllerClient& controllers,
+                                          RpcClientPool& connections) {
+  if (list_short_sets(testbed).empty()) co_return;
+  const Result<ClusterStatus> status = co_await controllers.call(GetStatusRequest{});
+  if (!status) co_return;
+  const auto is_unconfirmed = [&](DiskId disk) {
+    return std::ranges::any_of(status->checks, [&](const HealthCheck& check) {
+      return check.code == "salvaged_disk" && check.message.starts_with(fmt::format("{} ", disk));
+    });
+  };
+  for (const DiskList& disks : list_short_sets(testbed)) {
+    if (!std::ranges::all_of(disks, is_unconfirmed)) continue;
+    log_message(LogLevel::debug, "operator: accepting the blocks of {}", disks.front());
+    testbed.snapshots.permit_losses();
+    RpcClient& server = connections.get_client(testbed.map.find_disk(disks.front())->address);
+    std::ignore = co_await run_with_timeout(
+        kAcceptanceTimeout,
+        server.call(AcceptSalvageRequest{.header = {disks.front()}, .is_forced = true}));
+    co_return;
+  }
 }
 
 }  // namespace evac::simulation

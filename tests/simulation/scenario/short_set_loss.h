@@ -11,4 +11,8 @@ std::vector<ExtentId> list_lost_short_sets(Testbed& testbed);
 /// changes no read, the operator accepts it and both disks stay dead. Otherwise one disk returns.
 Task<void> resolve_lost_short_sets(Testbed& testbed, ControllerClient& controllers);
 
+/// Accepts the blocks of one disk of a short set whose disks are both salvaged or possible clones.
+Task<void> resolve_unconfirmed_short_sets(Testbed& testbed, ControllerClient& controllers,
+                                          RpcClientPool& connections);
+
 }  // namespace evac::simulation

@@ -40,11 +40,16 @@ void SnapshotWorkload::observe_commit() {
     if (snapshot.is_expected() && (!record || record->limit != snapshot.limit)) {
       simulator_.report_failure(fmt::format("the map has lost {}", snapshot.request.name));
     }
-    if (!record || snapshot.is_ready()) continue;
-    snapshot.ready_time = simulator_.get_elapsed();
-    snapshot.limit = record->limit;
-    snapshot.is_refused = false;
-    log_message(LogLevel::debug, "{} is ready: limit={}", record->name, record->limit);
+    if (record && !snapshot.is_ready()) {
+      snapshot.ready_time = simulator_.get_elapsed();
+      snapshot.limit = record->limit;
+      snapshot.is_refused = false;
+      log_message(LogLevel::debug, "{} is ready: limit={}", record->name, record->limit);
+    }
+    if (permits_losses_ && snapshot.is_expected() && volume->layers.has_loss(snapshot.limit)) {
+      snapshot.is_deleted = true;
+      monitor_.remove_snapshot(volume->id, snapshot.limit);
+    }
   }
 }
 

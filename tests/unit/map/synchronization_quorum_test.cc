@@ -17,12 +17,12 @@ class SynchronizationQuorumTest : public testing::Test {
 
   /// `states` has one letter for each disk from kA on. A disk that responds is (v)erified,
   /// (u)nverified, (j)oining, (s)alvaged or (r)elocated. The map records any other one as
-  /// (o)ffline, (f)ailed or, with '-', online.
+  /// (o)ffline, (f)ailed, (a)ssumed to have failed or, with '-', online.
   SynchronizationQuorum make_quorum(std::string_view states) const {
     SynchronizationQuorum quorum(entry);
     for (uint32_t number = 0; const char state : states) {
       const DiskId disk{++number};
-      if (state == 'o' || state == 'f' || state == '-') continue;
+      if (state == 'o' || state == 'f' || state == 'a' || state == '-') continue;
       quorum.record_answer({.disk = disk,
                             .is_verified = state == 'v',
                             .is_salvaged = state == 's',
@@ -33,10 +33,10 @@ class SynchronizationQuorumTest : public testing::Test {
   }
 
   static SynchronizationQuorum::PresenceLookup make_lookup(std::string_view states) {
-    return [states](DiskId disk) {
+    return [states](DiskId disk) -> SynchronizationQuorum::MemberPresence {
       const char state = states.at(std::to_underlying(disk) - 1);
-      if (state == 'f') return DiskPresence::failed;
-      return state == 'o' ? DiskPresence::offline : DiskPresence::online;
+      if (state == 'f' || state == 'a') return {DiskPresence::failed, state == 'a'};
+      return {state == 'o' ? DiskPresence::offline : DiskPresence::online};
     };
   }
 
@@ -102,11 +102,21 @@ TEST_F(SynchronizationQuorumTest, NeedsAWitnessOfEachShortSetUntilTheCutover) {
   EXPECT_FALSE(can_synchronize("vuo"));
   EXPECT_FALSE(can_synchronize("vff"));
   EXPECT_FALSE(can_synchronize("vrf"));
-  EXPECT_TRUE(can_synchronize("vrr"));
+  EXPECT_FALSE(can_synchronize("vrr"));
+  EXPECT_FALSE(can_synchronize("vss"));
+  EXPECT_TRUE(can_synchronize("vru"));
   EXPECT_TRUE(can_synchronize("uvo"));
   EXPECT_TRUE(can_synchronize("ouu"));
   entry = entry.cut_over();
   EXPECT_TRUE(can_synchronize("vuo"));
+}
+
+TEST_F(SynchronizationQuorumTest, WaitsForAnOfflineMemberBesideAnAssumedFailure) {
+  EXPECT_FALSE(can_synchronize("aov"));
+  EXPECT_THAT(list_awaited_members("aov"), testing::ElementsAre(kB));
+  for (const std::string_view states : {"aav", "afv", "auu"}) {
+    EXPECT_TRUE(can_synchronize(states)) << states;
+  }
 }
 
 TEST_F(SynchronizationQuorumTest, ListsOnlyTheOfflineMembersThatAreNeeded) {
