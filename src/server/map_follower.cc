@@ -43,7 +43,7 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
   report.statistics.service_time = disk.monitor.get_service_time();
   report.statistics.faults = disk.monitor.get_faults();
   report.last_scrub_time = disk.last_scrub_time;
-  report.is_salvaged = disk.store->has_unconfirmed_blocks();
+  report.is_salvaged = disk.store->has_unconfirmed_blocks() || disk.has_uncommitted_confirmation;
   for (const auto& [extent, copy] : disk.former_copies) {
     report.retained_block_count += copy->retained_indices.size();
   }

@@ -176,6 +176,23 @@ TEST_F(IncarnationTest, PowerLossAtAnyStepOfARenewalMarksNoDisk) {
   });
 }
 
+TEST_F(IncarnationTest, PowerLossRestoresNoMarkThatTheStatusHasDropped) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& /*other*/) -> Task<Result<void>> {
+    const MemoryDisk image = get_image(entry.current[0]);
+    co_await restart_server(gateway, entry.current[0]);
+    get_holder().stop_process(StopKind::kill);
+    get_image(entry.current[0]) = image;
+    get_holder().start_process();
+    while (!co_await has_check(gateway, "salvaged_disk")) co_await sleep_for(10ms);
+    while (co_await has_check(gateway, "salvaged_disk")) co_await sleep_for(10ms);
+    for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::power_loss);
+    get_holder().start_process();
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(co_await has_check(gateway, "salvaged_disk"));
+    co_return {};
+  });
+}
+
 TEST_F(IncarnationTest, BusyDisksShareOneCommitInEachPeriodAndIdleOnesNeedNone) {
   size_t commit_count = 0;
   database.add_observer([&](const std::vector<KeyValue>& changes, Revision /*revision*/) {

@@ -33,6 +33,10 @@ Task<void> clear_salvage_mark(HostedDisk& disk) {
     co_await sleep_for(kMaximumMaintenanceRetryDelay);
     if (disk.store->has_unconfirmed_blocks() && are_all_extents_verified(disk)) {
       disk.store->confirm_blocks();
+      disk.has_uncommitted_confirmation = true;
+    }
+    if (disk.has_uncommitted_confirmation && co_await disk.store->get_records().commit_records()) {
+      disk.has_uncommitted_confirmation = false;
     }
   }
 }
