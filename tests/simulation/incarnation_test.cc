@@ -98,6 +98,28 @@ TEST_F(IncarnationTest, RollbackRevivesNoWriteThatAReversionHasRemoved) {
   });
 }
 
+TEST_F(IncarnationTest, EarlyAcceptanceRevivesNoWriteThatThePeersDisprove) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const DiskId holder = entry.current[0];
+    MemoryDisk damaged_image = get_image(holder);
+    erase_journal(damaged_image);
+    co_await restart_server(gateway, holder, damaged_image);
+    const Connection owner = EVAC_CO_TRY(co_await discard_write(gateway));
+    EVAC_CO_TRY(co_await expect_settled(gateway));
+    get_holder().stop_process(StopKind::kill);
+    get_image(holder) = damaged_image;
+    get_holder().start_process();
+    // The first request that the disk serves precedes the end of its synchronization.
+    while (!co_await call_replica(gateway, holder, Generation::none, AcceptSalvageRequest{})) {
+      co_await sleep_for(100us);
+    }
+    co_await sleep_for(kStartTime);
+    get_server(entry.current[2]).stop_process(StopKind::kill);
+    co_await expect_reads(owner, kAcknowledgedValue);
+    co_return {};
+  });
+}
+
 /// The parameter tells whether the disk returns salvaged instead of outdated.
 class PendingWriteOfTargetTest : public IncarnationTest,
                                  public testing::WithParamInterface<bool> {};
