@@ -16,7 +16,8 @@ Shared volumes no longer use `IdlePeerCheck` or the waits of `WriteOrder`, which
 | One proof for each part | Passes the loss scripts, but only a reply renews the six bytes that proofs use. A trim of 64 extents took 8 s and one of 80 over 30 s, and a lost FIN still erased 16 blocks. |
 | A proof only if the write has waited | Not built: a paused process cannot bound the time between its check and its reservation. |
 | Batches through `WriteMerger` | Rejected by reasoning: holding its slots can deadlock, and a merge after the reservation can lose a write. |
-| Admit a `NO_HOLE` zeroing as a whole | 64 MiB at a limit of 16 MiB/s took 0.1 s instead of 3.8 s, so its parts are admitted one by one. |
+| Admit a `NO_HOLE` zeroing as a whole | 64 MiB at a limit of 16 MiB/s took 0.1 s instead of 3.8 s. |
+| Admit its parts one by one, after the proof | A tester of this fix showed that one floor then overtakes six such zeroings, whose repetitions find no byte for a proof, and get `EIO`. A large write now waits for the limits first, 32 MiB at a time. |
 | **One proof for each round of a request** | Chosen |
 
 **Tests.** `AbandonedSharedWriteTest`, `test_abandoned_shared_writes.py`, and `spec/connection.pml` with four counterexamples.

@@ -17,6 +17,9 @@ A controller's credentials may run it, because their holder can rewrite the map 
 | Let a removed disk return | The accepted zeros would have been read and overwritten by then. |
 | An operator certificate that lists volumes | It would look like a restriction, and be the opposite. |
 
-**Test.** `test_only_a_controller_gives_up_the_data_of_a_locked_snapshot`.
+A tester of this fix found two more such steps: the acceptance of unconfirmed extents after a loss of the map, which is a request to reconcile, and the forced removal of a
+write log's device, after which only `accept-salvage --force` remains. All three now use `check_may_give_up_data`.
 
-**Cost.** The `controller` role may now list volumes and accept a loss at another controller. A stolen operator certificate can still stop the service, until the servers get new credentials.
+**Tests.** `test_only_a_controller_gives_up_*`.
+
+**Cost.** The `controller` role may now send these commands, and the listings that they need, to another controller. A stolen operator certificate can still stop the service, until the servers get new credentials.

@@ -34,6 +34,9 @@ SERVER_METHODS = {"watch_revocations", "report_process"}
 CONTROLLER_METHODS = {
     "get_table", "synchronize", "list_extents", "read_inventory", "measure_volumes",
     "check_reservation", "open_recorded_disk", "resolve_extent",
+    # The commands that give up the data of locked snapshots need these.
+    "list_revoked_serials", "list_volumes", "list_trash", "list_lost_extents", "accept_loss",
+    "reconcile_map", "list_disks", "change_disks",
 }
 MONITOR_METHODS = {
     "get_status", "list_disks", "list_events", "list_maintenance", "list_processes",

@@ -4,11 +4,23 @@ import os
 import re
 import subprocess
 
+from data_directories import empty_data_directory
 from harness.cluster import MIB, Cluster
 from harness.polling import wait_until
 from harness.programs import EVAC_BINARY
+from test_log_hosts import ONE_DISK_OPTIONS
 from test_tenants import assert_refused, issue_certificate
+from upgrade_steps import get_health_checks, start_processes_except
 from volume_data import create_filled_volume
+from write_logs import list_flash_devices
+
+
+def use_controller_credentials(cluster):
+    configuration = cluster.directory / "controller-client.toml"
+    configuration.write_text(re.sub(r"(?m)^certificates = .*",
+                                    'certificates = "certificates/controller-0"',
+                                    (cluster.directory / "client.toml").read_text()))
+    return Cluster(configuration)
 
 
 def test_only_a_controller_gives_up_the_data_of_a_locked_snapshot(start_cluster):
@@ -24,12 +36,42 @@ def test_only_a_controller_gives_up_the_data_of_a_locked_snapshot(start_cluster)
     assert_refused(cluster, "disk", "remove", *disk_ids, message="still records a copy")
     assert [row["state"] for row in cluster.run_json("snapshot", "list")] == ["ready"]
 
-    configuration = cluster.directory / "controller-client.toml"
-    configuration.write_text(re.sub(r"(?m)^certificates = .*",
-                                    'certificates = "certificates/controller-0"',
-                                    (cluster.directory / "client.toml").read_text()))
-    Cluster(configuration).run("volume", "accept-loss", "scans")
+    use_controller_credentials(cluster).run("volume", "accept-loss", "scans")
     assert [row["state"] for row in cluster.run_json("snapshot", "list")] == ["damaged"]
+
+
+def test_only_a_controller_gives_up_unconfirmed_extents_of_a_locked_snapshot(start_cluster):
+    cluster = start_cluster(tls=True, disks_per_server=1)
+    create_filled_volume(cluster, "scans", MIB)
+    cluster.run("snapshot", "create", "scans/locked", "--lock", "30d")
+    backup_path = cluster.directory / "map.backup"
+    cluster.run("map", "backup", backup_path)
+    disk_ids = cluster.locate_block("scans", 0)["disks"]
+    servers = [cluster.get_disk(disk_id)["server"] for disk_id in disk_ids]
+    cluster.stop_all()
+    for member in cluster.list_process_names("etcd"):
+        empty_data_directory(cluster, member)
+    start_processes_except(cluster, *servers)
+    wait_until(lambda: "map_lost" in get_health_checks(cluster), "the check map_lost")
+    cluster.run("map", "restore", backup_path)
+    cluster.run("map", "reconcile", "--allow-incomplete")
+    cluster.run("disk", "fail", "--force", *disk_ids)
+    assert_refused(cluster, "volume", "accept-loss", "scans", message="'scans/locked' is locked")
+    use_controller_credentials(cluster).run("volume", "accept-loss", "scans")
+    assert [row["state"] for row in cluster.run_json("snapshot", "list")] == ["damaged"]
+
+
+def test_only_a_controller_gives_up_a_write_log_beside_a_locked_snapshot(start_cluster):
+    cluster = start_cluster(tls=True, **ONE_DISK_OPTIONS)
+    create_filled_volume(cluster, "scans", MIB)
+    cluster.run("snapshot", "create", "scans/locked", "--lock", "30d")
+    device = list_flash_devices(cluster)[0]
+    cluster.kill_processes(device["server"])
+    cluster.wait_for_disk_state(cluster.list_disk_ids(device["server"])[0], "offline")
+    command = ["flash", "remove", "--force", device["id"]]
+    assert_refused(cluster, *command, message="'scans/locked' is locked")
+    use_controller_credentials(cluster).run(*command)
+    assert device["id"] not in [row["id"] for row in list_flash_devices(cluster)]
 
 
 def test_refused_import_of_a_provisioner_stores_no_command(start_cluster, tmp_path):

@@ -94,6 +94,31 @@ TEST_P(AbandonedSharedWriteTest, LastPartPrecedesAWriteThatFollowsTheOnlyProof) 
   EXPECT_EQ(proof_count, 1);
 }
 
+class LimitedSharedWriteTest : public ScriptedClusterTest {};
+
+TEST_F(LimitedSharedWriteTest, LargeWriteWaitsForItsLimitBeforeItsProof) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    constexpr uint64_t kSize = 40 * kMiB;
+    const VolumeRecord record = EVAC_CO_TRY(co_await client.get_controllers().call(
+        CreateVolumeRequest{.name = "volume", .size_bytes = kSize, .is_shared = true}));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ConfigureVolumeRequest{.volume = record.id, .bytes_per_second = kMiB}));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    TimePoint proof_time;
+    volume->set_write_gate({.probe_peer = [&]() -> Task<bool> {
+      proof_time = get_now();
+      co_return true;
+    }});
+    Buffer data = Buffer::allocate(kSize);
+    std::ranges::fill(data.get_span(), std::byte{1});
+    const TimePoint start_time = get_now();
+    EVAC_CO_TRY(co_await volume->write(0, std::move(data)));
+    EXPECT_GT(proof_time - start_time, 30s);
+    EXPECT_LT(get_now() - proof_time, 5s);
+    co_return {};
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(WritesAndTrims, AbandonedSharedWriteTest, testing::Bool());
 
 }  // namespace

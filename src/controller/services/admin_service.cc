@@ -10,6 +10,7 @@
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
 #include "controller/services/flash_status.h"
+#include "controller/services/lock_guard.h"
 #include "controller/services/log_dependents.h"
 #include "controller/services/missing_logs.h"
 #include "controller/services/record_wait.h"
@@ -242,7 +243,14 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
           if (request.action == DiskAction::remove) {
             // In a rolled-back map, a disk can look empty although it holds later writes.
             EVAC_TRY(controller_.recovery.check_confirmed());
-            if (!request.is_forced) EVAC_TRY(check_log_dependents(controller_.fleet, state, disks));
+            if (Result<void> check = check_log_dependents(controller_.fleet, state, disks);
+                !check) {
+              if (!request.is_forced) return check;
+              // Nothing shows which volumes have writes in an absent log.
+              for (const auto& [id, volume] : state.get_volumes()) {
+                EVAC_TRY(check_may_give_up_data(state, volume, *peer));
+              }
+            }
             if (replace_with_removal_fence(transaction, state, batch)) batch.clear();
           }
           return {};

@@ -8,11 +8,10 @@
 #include "controller/map/volume_update.h"
 #include "controller/moves/placement.h"
 #include "controller/recovery/loss_event.h"
+#include "controller/services/lock_guard.h"
 #include "controller/services/record_wait.h"
-#include "map/cluster_time.h"
 #include "map/entry_lineage.h"
 #include "map/snapshots.h"
-#include "protocol/access.h"
 
 namespace evac {
 namespace {
@@ -38,22 +37,6 @@ bool is_lost(const MapState& state, const ExtentEntry& entry) {
                   (!std::ranges::equal(disks, entry.current) ||
                    std::ranges::all_of(entry.synchronized_members, is_lost_disk));
          });
-}
-
-/// An operator certificate can make intact disks count as lost, by revoking their servers. Only a
-/// controller's credentials, which can change the map anyway, therefore give up locked data.
-Result<void> check_locks(const MapState& state, ExtentId extent, const RpcPeer& peer) {
-  if (!peer.identity || peer.identity->role == kControllerRole) return {};
-  const VolumeRecord& volume = *state.find_volume(extent.volume);
-  for (const SnapshotRecord& snapshot : volume.snapshots.records) {
-    if (!is_locked(snapshot, get_cluster_time(state))) continue;
-    return make_error(ErrorCode::permission_denied,
-                      "snapshot '{}/{}' is locked, and would lose extent={}. Return one of its "
-                      "disks. If they are destroyed, repeat the command with the credentials of a "
-                      "controller",
-                      volume.name, snapshot.name, extent);
-  }
-  return {};
 }
 
 /// The surviving members stay, because their blocks are closer to the lost ones than zeros are.
@@ -157,7 +140,7 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
           const FoundEntry entry = state.find_entry(extent);
           if (entry == nullptr || !is_lost(state, *entry)) return {};
           if (state.find_volume(request.volume) == nullptr) return {};
-          EVAC_TRY(check_locks(state, extent, *peer));
+          EVAC_TRY(check_may_give_up_data(state, *state.find_volume(request.volume), *peer));
           ExtentPage page = state.decode_page(extent);
           page[index % kEntriesPerPage] =
               EVAC_TRY(replace_lost_members(controller_.fleet, state, request.volume, *entry));

@@ -6,6 +6,7 @@
 #include "controller/recovery/completion_plan.h"
 #include "controller/recovery/map_writer.h"
 #include "controller/recovery/recovery_checks.h"
+#include "controller/services/lock_guard.h"
 #include "controller/services/record_wait.h"
 #include "map/volume_layout.h"
 #include "protocol/heartbeat_timing.h"
@@ -374,6 +375,10 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
   // The running servers confirm the map within kHeartbeatTimeout. No volume opens before that.
   if (controller_.recovery.list_awaited_servers().empty()) {
     EVAC_CO_TRY(controller_.recovery.check_confirmed());
+  }
+  for (const VolumeId id : request.accepted_volumes) {
+    const VolumeRecord* volume = state.find_volume(id);
+    if (volume != nullptr) EVAC_CO_TRY(check_may_give_up_data(state, *volume, *peer));
   }
   EVAC_CO_TRY(co_await complete_map(request.accepted_volumes));
   for (const VolumeId id : request.accepted_volumes) {
