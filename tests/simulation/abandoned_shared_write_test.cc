@@ -94,6 +94,28 @@ TEST_P(AbandonedSharedWriteTest, LastPartPrecedesAWriteThatFollowsTheOnlyProof) 
   EXPECT_EQ(proof_count, 1);
 }
 
+TEST_P(AbandonedSharedWriteTest, EachRequestHasItsOwnProof) {
+  run_and_read([&]() -> Task<Result<void>> {
+    for (size_t request_count = 1; request_count <= 3; ++request_count) {
+      EVAC_CO_TRY(co_await start_request(kLastBlock));
+      EXPECT_EQ(proof_count, request_count);
+    }
+    co_return {};
+  });
+}
+
+TEST_P(AbandonedSharedWriteTest, OnlyLargeTrimsWaitForEachOtherBeforeTheirProofs) {
+  run_and_read([&]() -> Task<Result<void>> {
+    size_t first_proof_count = 0;
+    co_return co_await run_concurrently(2, 2, [&](size_t) -> Task<Result<void>> {
+      EVAC_CO_TRY(co_await start_request(0));
+      if (first_proof_count == 0) first_proof_count = proof_count;
+      EXPECT_EQ(first_proof_count, GetParam() ? 1 : 2);
+      co_return {};
+    });
+  });
+}
+
 class LimitedSharedWriteTest : public ScriptedClusterTest {};
 
 TEST_F(LimitedSharedWriteTest, LargeWriteWaitsForItsLimitBeforeItsProof) {
@@ -102,7 +124,10 @@ TEST_F(LimitedSharedWriteTest, LargeWriteWaitsForItsLimitBeforeItsProof) {
     const VolumeRecord record = EVAC_CO_TRY(co_await client.get_controllers().call(
         CreateVolumeRequest{.name = "volume", .size_bytes = kSize, .is_shared = true}));
     EVAC_CO_TRY(co_await client.get_controllers().call(
-        ConfigureVolumeRequest{.volume = record.id, .bytes_per_second = kMiB}));
+        ConfigureVolumeRequest{.volume = record.id,
+                               .reference = make_reference(record),
+                               .settings_revision = record.settings.revision,
+                               .bytes_per_second = kMiB}));
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
     TimePoint proof_time;
     volume->set_write_gate({.probe_peer = [&]() -> Task<bool> {

@@ -261,7 +261,8 @@ class SharedFloorTest : public SharedWriteOrderTest {
       for (const std::string& host : list_hosts()) fabric.block_link("writer", host);
       outage.spawn(run_outage());
     };
-    volume->set_write_gate({.hold_abandoned_write = start_outage});
+    const auto probe_peer = [&]() -> Task<bool> { co_return !has_started || stays_open; };
+    volume->set_write_gate({.hold_abandoned_write = start_outage, .probe_peer = probe_peer});
     if (is_trim) co_return co_await volume->write_zeroes(0, 2 * kBlockSize);
     co_return co_await volume->write(kBlockSize, make_block(3));
   }
@@ -282,6 +283,9 @@ class SharedFloorTest : public SharedWriteOrderTest {
     for (const Machine& machine : cluster.get_controllers()) hosts.push_back(machine.get_host());
     return hosts;
   }
+
+  /// False if the connection of `interrupt_write` closes after its first proof.
+  bool stays_open = true;
 };
 
 TEST_F(SharedFloorTest, NoFloorOvertakesAWriteWithoutTrimPressure) {
@@ -318,6 +322,15 @@ TEST_F(SharedFloorTest, RepeatsOvertakenWriteThatEveryReplicaHasRefused) {
               return overtake_write(volume, false, false);
             }),
             3);
+}
+
+TEST_F(SharedFloorTest, DropsOvertakenWriteWhoseConnectionHasClosed) {
+  stays_open = false;
+  const auto script = [&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
+    EXPECT_FALSE(co_await overtake_write(volume, false, false));
+    co_return {};
+  };
+  EXPECT_EQ(run_and_read(script), 0);
 }
 
 class OvertakenWriteTest : public SharedFloorTest, public testing::WithParamInterface<bool> {};
