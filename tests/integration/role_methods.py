@@ -28,7 +28,8 @@ SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
     "check_identity", "exchange_keys", "record_disk_key", "raise_fence", "append_audit",
     "prepare_block", "accept_block", "relay_table", "report_disk_checks", "record_salvage",
-    "repair_block", "get_log_state", "renew_incarnation",
+    "repair_block", "get_log_state",
+    "fetch_volume_records", "renew_incarnation",
 }
 SERVER_METHODS = {"watch_revocations", "report_process"}
 CONTROLLER_METHODS = {

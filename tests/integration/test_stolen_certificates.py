@@ -42,7 +42,7 @@ def test_only_a_controller_gives_up_the_data_of_a_locked_snapshot(start_cluster)
 
 def test_only_a_controller_gives_up_unconfirmed_extents_of_a_locked_snapshot(start_cluster):
     cluster = start_cluster(tls=True, disks_per_server=1)
-    create_filled_volume(cluster, "scans", MIB)
+    create_filled_volume(cluster, "scans", 16 * MIB)
     cluster.run("snapshot", "create", "scans/locked", "--lock", "30d")
     backup_path = cluster.directory / "map.backup"
     cluster.run("map", "backup", backup_path)
