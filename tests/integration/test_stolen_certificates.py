@@ -54,7 +54,7 @@ def test_only_a_controller_gives_up_unconfirmed_extents_of_a_locked_snapshot(sta
     start_processes_except(cluster, *servers)
     wait_until(lambda: "map_lost" in get_health_checks(cluster), "the check map_lost")
     cluster.run("map", "restore", backup_path)
-    cluster.run("map", "reconcile", "--allow-incomplete")
+    cluster.run("map", "reconcile", "--allow-incomplete", expected_status=1)
     cluster.run("disk", "fail", "--force", *disk_ids)
     assert_refused(cluster, "volume", "accept-loss", "scans", message="'scans/locked' is locked")
     use_controller_credentials(cluster).run("volume", "accept-loss", "scans")
