@@ -69,9 +69,13 @@ def test_bug_is_fixed(bug, tmp_path):
     _, script, *arguments = bug
     if (program := REQUIRED_PROGRAMS.get(script)) and not shutil.which(program):
         pytest.skip(f"{program=} is not installed")
+    script_path = DIRECTORY / "scripts" / script
+    if "boot_guest" in script_path.read_text():
+        # This downloads the guest's kernel, which the script cannot do in its network namespace.
+        subprocess.run([REPOSITORY_ROOT / "tools/boot_guest.sh", tmp_path, "-version"], check=True)
     log_path = tmp_path / "script.log"
     with log_path.open("w") as output:
-        status = run_script([sys.executable, DIRECTORY / "scripts" / script, *arguments], output)
+        status = run_script([sys.executable, script_path, *arguments], output)
     log = log_path.read_text(errors="replace")
     assert status in (0, 1), f"the set-up failed or timed out with {status=}: {log[-2000:]}"
     result_lines = re.findall("^FAIL.*" if status else "^PASS.*", log, re.MULTILINE)

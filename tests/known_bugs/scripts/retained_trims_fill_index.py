@@ -8,7 +8,7 @@ The control takes only the first snapshot.
 import nbd
 
 from fault_cluster import BLOCK_SIZE, MIB
-from local_cluster import run_script, start_cluster, wait_until
+from local_cluster import poll_until, run_script, start_cluster
 
 ROUND_COUNT = 72
 
@@ -56,8 +56,8 @@ def run_scenario(arguments):
         )
         if arguments.drain:
             cluster.run("disk", "drain", "disk-1")
-            is_drained = wait_until(
-                lambda: cluster.run_json("disk", "list")[0]["state"] == "drained", "", 90, False
+            is_drained = poll_until(
+                lambda: cluster.run_json("disk", "list")[0]["state"] == "drained", 90
             )
             print(cluster.run("status", check=False).stdout)
             return not is_drained, f"is_drained={is_drained} within timeout=90s: {state}"

@@ -6,6 +6,7 @@ written on the destination.
 
 from connector_harness import HOST_A, HOST_B, make_block, start_connector_cluster
 from fault_cluster import IS_CONTROL, run_case
+from local_cluster import poll_until
 
 
 def check_product():
@@ -19,6 +20,7 @@ def check_product():
             cluster.print_export_name("scans", "--successor-of", source_export), 1, HOST_B)
         destination.pread(512, 0)
         source.shutdown()
+        poll_until(lambda: cluster.get_owner("scans") is None, 10)
         if IS_CONTROL:
             destination.pwrite(make_block(2), 0)
         status = cluster.run("volume", "revert", "scans", "monday", check=False).returncode
