@@ -1,5 +1,6 @@
 #include "client/hole_query.h"
 
+#include "base/checksum.h"
 #include "protocol/table_set.h"
 
 namespace evac {
@@ -65,11 +66,20 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, const ReadView& vi
   }
   const std::vector<uint32_t> bounds =
       list_segment_bounds(tables, first_index, first_index + count);
+  Version previous_version;
+  const auto add_to_digest = [&](uint32_t index, Version version) {
+    if (std::exchange(previous_version, version) == version) return;
+    holes.version_digest += mix_bits(mix_bits(mix_bits(version.major) + version.minor) + index);
+  };
   for (size_t segment = 0; segment + 1 < bounds.size(); ++segment) {
     const uint32_t index = bounds[segment];
-    if (!is_written_or_promised(tables, index)) continue;
+    if (!is_written_or_promised(tables, index)) {
+      add_to_digest(index, tables.get_highest_floor());
+      continue;
+    }
     const Quorum quorum = tables.get_quorum(entry, index);
     const Version version = quorum.get_highest_version();
+    add_to_digest(index, version);
     const bool is_zero = std::ranges::all_of(tables.get_tables(), [&](const auto& element) {
       const BlockInfo block = element.second.get_block(index);
       return block.version == version && block.state == BlockState::zero;

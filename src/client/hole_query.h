@@ -21,6 +21,8 @@ struct HoleMap {
   /// The extent's entry was rebuilt, and a replica that answered stores nothing of the extent. A
   /// reconciliation would merge that copy with another history, as if it had no writes.
   bool has_empty_rebuilt_copy = false;
+  /// Of the highest version of each block. It does not depend on how the replicas store them.
+  uint64_t version_digest = 0;
 };
 
 /// One attempt, at one epoch, to find the holes among `count` blocks from `first_index`.

@@ -142,8 +142,9 @@ struct VolumeClient::State {
 
   /// Asks a read quorum of the first extent whether the volume cached for `name` still has it. No
   /// other volume gets the name while such a quorum can be unaware of its release. Also learns of
-  /// growth.
-  Task<Result<void>> confirm_name(const std::string& name) {
+  /// growth. Returns true if the volume has become partial since its record was cached; a transfer
+  /// writes only once every such quorum knows that.
+  Task<Result<bool>> confirm_name(const std::string& name) {
     const VolumeKey key = volume_keys.at(name);
     const std::shared_ptr<CachedVolume> volume = volumes.at(key).cached;
     const Result<ObservedSize> observed = co_await run_with_timeout(
@@ -151,7 +152,8 @@ struct VolumeClient::State {
         volume->get_blocks().query_volume_size(volume->get_record().size_bytes));
     if (observed && volume_keys.contains(name) && volume_keys.at(name) == key) {
       volume->raise_size(observed->size_bytes);
-      co_return {};
+      co_return !volume->get_record().transfer &&
+          observed->partial_revision >= volume->get_revision();
     }
     co_return make_error(ErrorCode::unavailable, "opening volume '{}' needs a controller: {}", name,
                          (observed ? make_lost_name_error(name) : observed.error()).message);
@@ -410,7 +412,11 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     if (response.error().code == ErrorCode::not_found) state_->volume_keys.erase(name);
     co_return std::unexpected(response.error());
   } else {
-    EVAC_CO_TRY(co_await state_->confirm_name(name));
+    if (EVAC_CO_TRY(co_await state_->confirm_name(name)) && path.snapshot_name.empty()) {
+      co_return make_error(
+          ErrorCode::unavailable,
+          "opening volume '{}' needs a controller: its replicas have it as partial", name);
+    }
     options.is_read_only |= state_->readers.contains(options.client);
   }
 

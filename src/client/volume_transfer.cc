@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/paced_writer.h"
+#include "client/volume_handle.h"
 #include "map/snapshot_creation.h"
 #include "map/snapshots.h"
 #include "map/volume_layout.h"
@@ -145,7 +146,8 @@ Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRang
 
 BeginTransferRequest make_transfer_request(const VolumeRecord& observed, VolumeTransfer transfer) {
   transfer.token = make_session_token(observed).id;
-  return {observed.id, make_reference(observed), observed.sessions.last_claim, std::move(transfer)};
+  return {observed.id, make_reference(observed), observed.sessions.last_claim, std::move(transfer),
+          observed.transfer.has_value()};
 }
 
 Task<Result<TransferTarget>> open_transfer_target(VolumeClient& client, VolumeRecord record) {
@@ -185,6 +187,8 @@ Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
 Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
                                 const ChangedRanges& source_changes, const TransferTarget& target,
                                 Uuid base, const TransferProgress& progress) {
+  // A client without controllers that has cached the volume as complete asks these replicas.
+  EVAC_CO_TRY(co_await dynamic_cast<VolumeHandle&>(*target.volume).wait_until_known_as_partial());
   EVAC_CO_TRY(co_await wait_until_settled(client, target.record));
   ChangedRanges changes = source_changes;
   // The changes of a snapshot end with it, also if its base is larger.

@@ -142,6 +142,8 @@ class OwnershipMachine {
 
   OwnershipDecision operator()(const RebuildEvent&) {
     end_all_sessions(true);
+    // The transfer to a shared volume has no session that would end, and its writes can be lost.
+    if (volume_.transfer) volume_.transfer->token = TokenId::none;
     // The values of a lost or diverged history are not comparable with those of this map.
     volume_.generation = state_.last_claim = Generation{std::to_underlying(revision_) + 1};
     // The rebuilt entries can have other members than those that were settled.

@@ -174,6 +174,8 @@ struct BeginTransferRequest {
   /// The volume's `last_claim` as the sender has seen it. The request fails after a later writer.
   Generation last_claim = Generation::none;
   VolumeTransfer transfer;
+  /// The sender has seen the volume as partial. The request fails if it is complete.
+  bool expects_partial = false;
 };
 
 /// Makes a volume complete, once the session of `token` has released it.

@@ -73,8 +73,12 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
 void ShardView::adopt_volume(const VolumeRecord& volume, std::string record) {
   const SessionState& sessions = volume.sessions;
   const bool is_activated = sessions.activation && !sessions.writer;
-  ownerships_[volume.id] = {volume.is_shared, volume.generation, volume.owner, volume.fences.owners,
-                            is_activated ? sessions.activation->client : ""};
+  ownerships_[volume.id] = {volume.is_shared,
+                            volume.generation,
+                            volume.owner,
+                            volume.fences.owners,
+                            is_activated ? sessions.activation->client : "",
+                            volume.transfer.has_value()};
   volume_names_[volume.id] = volume.get_served_name();
   volume_records_[volume.id] = std::move(record);
   volume_sizes_[volume.id] = {volume.size_bytes, volume.is_layout_unknown

@@ -16,6 +16,7 @@ struct VolumeOwnership {
   std::vector<std::string> fenced_owners;
   /// The client of an activation that has not claimed, or empty.
   std::string activated_client;
+  bool is_partial = false;
 };
 
 /// A shard's view of the part of the map that is not specific to a disk.

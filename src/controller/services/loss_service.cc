@@ -10,6 +10,7 @@
 #include "controller/recovery/loss_event.h"
 #include "controller/services/lock_guard.h"
 #include "controller/services/record_wait.h"
+#include "controller/snapshots/transfer_service.h"
 #include "map/entry_lineage.h"
 #include "map/snapshots.h"
 
@@ -149,7 +150,8 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
                                controller_.cache.get_timeline());
           add_guarded_change(transaction, state, encode_record(make_page_key(extent), page));
           VolumeRecord volume = *state.find_volume(request.volume);
-          if (volume.layers.record_loss(index)) {
+          const bool had_transfer = fence_transfer(volume, state.get_revision());
+          if (volume.layers.record_loss(index) || had_transfer) {
             add_volume_change(transaction, state, volume);
           } else {
             // A snapshot that is taken meanwhile would lack the mark.
@@ -189,7 +191,8 @@ Task<Result<RecordSalvageRequest::Response>> LossService::record_salvage(
           const FoundEntry entry = state.find_entry({volume.id, index});
           if (entry != nullptr && entry->is_unconfirmed) volume.layers.record_loss(index);
         }
-        if (volume.layers != stored->layers) add_volume_change(transaction, state, volume);
+        if (fence_transfer(volume, state.get_revision()) || volume.layers != stored->layers)
+          add_volume_change(transaction, state, volume);
         return {};
       }));
   std::map<ExtentId, std::vector<ExtentId>> pages;

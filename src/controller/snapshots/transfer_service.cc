@@ -16,6 +16,10 @@ namespace {
 Result<void> check_transfer_target(const VolumeRecord& volume,
                                    const BeginTransferRequest& request) {
   EVAC_TRY(check_reference(volume, request.reference));
+  if (request.expects_partial && !volume.transfer) {
+    return make_error(ErrorCode::conflict, "another command has completed volume '{}' meanwhile",
+                      volume.name);
+  }
   // Only a shared volume that was created as partial has had no other writer.
   if (volume.is_shared && !volume.transfer) {
     return make_error(ErrorCode::invalid_argument, "shared volume '{}' cannot be rewritten",
@@ -116,13 +120,23 @@ Result<bool> end_transfer(VolumeRecord& volume, TokenId token) {
   if (volume.is_shared && !volume.transfer) return false;
   const TokenId writer = volume.is_shared ? volume.transfer->token : volume.sessions.last_writer;
   if (token == TokenId::none || writer != token) {
-    return make_error(ErrorCode::fenced, "another command has fenced the transfer to volume '{}'",
+    return make_error(ErrorCode::fenced,
+                      "another command, an accepted loss or a rebuild of the map has fenced the "
+                      "transfer to volume '{}'; repeat it",
                       volume.name);
   }
   if (volume.transfer && volume.sessions.writer) {
     return make_error(ErrorCode::retry, "the transfer has not released volume '{}'", volume.name);
   }
   return std::exchange(volume.transfer, std::nullopt).has_value();
+}
+
+bool fence_transfer(VolumeRecord& volume, Revision revision) {
+  if (!volume.transfer || volume.transfer->token == TokenId::none) return false;
+  volume.transfer->token = TokenId::none;
+  end_transfer_sessions(volume, revision);
+  record_settings_change(volume, revision);
+  return true;
 }
 
 void end_transfer_sessions(VolumeRecord& volume, Revision revision) {

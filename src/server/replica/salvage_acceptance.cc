@@ -156,6 +156,11 @@ Task<Result<void>> record_losses(ShardState& shard, HostedDisk& disk) {
       requests[extent.volume].incomplete_indices.push_back(extent.index);
     }
   }
+  // A request fences the volume's transfer, which would otherwise complete it with the losses.
+  for (const ExtentId extent : disk.unverified_extents) {
+    const VolumeOwnership* ownership = shard.view.find_ownership(extent.volume);
+    if (ownership != nullptr && ownership->is_partial) requests.try_emplace(extent.volume);
+  }
   for (auto& [volume, request] : requests) {
     request.volume = volume;
     const auto [revision, has_unknown_extent] =
