@@ -10,6 +10,8 @@ constexpr uint64_t kMinimumExtentsPerVolume = 256;
 /// With fewer, the last copies of a storm would leave most disks idle; see
 /// journal/extent-sizes-by-volume.md.
 constexpr uint64_t kMinimumExtentsPerDisk = 1024;
+/// Leaves room for growth, and for other volumes in the map.
+constexpr uint64_t kFittedExtentsPerVolume = kMaximumVolumeExtents / 64;
 
 uint64_t find_median_capacity(const MapState& state, DiskClass disk_class) {
   std::vector<uint64_t> capacities;
@@ -38,12 +40,23 @@ uint32_t choose_default_extent_blocks(const MapState& state, const VolumeRecord&
                               kMaximumExtentBlocks);
 }
 
+/// Returns larger extents if a volume of `size_bytes` would have too many of `extent_blocks`.
+uint32_t fit_extent_blocks(uint32_t extent_blocks, uint64_t size_bytes) {
+  // The margin covers the rest of the last stripe group.
+  if (size_bytes / kBlockSize / extent_blocks + kFittedExtentsPerVolume <= kMaximumVolumeExtents)
+    return extent_blocks;
+  return std::min<uint64_t>(std::bit_ceil(size_bytes / kBlockSize / kFittedExtentsPerVolume),
+                            kMaximumExtentBlocks);
+}
+
 }  // namespace
 
 Result<void> choose_extent_size(const MapState& state, std::optional<uint32_t> extent_blocks,
                                 VolumeRecord& volume) {
   const ClusterRecord& cluster = *state.get_cluster();
-  if (!extent_blocks) extent_blocks = choose_default_extent_blocks(state, volume);
+  if (!extent_blocks)
+    extent_blocks =
+        fit_extent_blocks(choose_default_extent_blocks(state, volume), volume.size_bytes);
   if (!std::has_single_bit(*extent_blocks) || *extent_blocks < cluster.extent_blocks ||
       *extent_blocks > kMaximumExtentBlocks) {
     return make_error(ErrorCode::invalid_argument,

@@ -20,7 +20,6 @@ namespace {
 
 constexpr uint64_t kSectorSize = 512;
 /// Bounds the memory of controllers and etcd members.
-constexpr uint64_t kMaximumVolumeExtents = 1U << 20U;
 constexpr uint64_t kMaximumClusterExtents = 100'000'000;
 /// A duplicate of a creation continues it once the map shows no progress for this long.
 constexpr Duration kCreationTakeoverDelay = 500ms;

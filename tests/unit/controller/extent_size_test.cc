@@ -43,7 +43,15 @@ TEST(ExtentSizeTest, IsLimitedByTheMedianDisk) {
 }
 
 TEST(ExtentSizeTest, KeepsSmallExtentsThatTheOperatorHasConfigured) {
-  EXPECT_EQ(choose_size(make_map(64 * kMiB, {20, 20, 20}), 100 * kTebibyte), 64 * kMiB);
+  EXPECT_EQ(choose_size(make_map(64 * kMiB, {20, 20, 20}), 60 * kTebibyte), 64 * kMiB);
+}
+
+TEST(ExtentSizeTest, GrowsIfTheVolumeWouldExceedTheLimitOfExtents) {
+  const MapState state = make_map(4 * kMiB, {1});
+  EXPECT_EQ(choose_size(state, 3 * kTebibyte), 4 * kMiB);
+  EXPECT_EQ(choose_size(state, 4 * kTebibyte), 256 * kMiB);
+  EXPECT_EQ(choose_size(state, 5 * kTebibyte), 512 * kMiB);
+  EXPECT_EQ(choose_size(state, 4096 * kTebibyte), 16 * kGiB);
 }
 
 TEST(ExtentSizeTest, TakesARequestedPowerOfTwoFromTheClustersSizeToTheMaximum) {
