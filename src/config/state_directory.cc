@@ -27,10 +27,6 @@ Result<std::string> update_locked_file(const std::filesystem::path& path,
     return make_error(content.error().code, "{}: {}", path.string(), content.error().message);
   if (*content == stored.value_or("")) return content;
   EVAC_TRY(write_text_file(path, *content));
-  if (::fsync(directory.get()) != 0) {
-    return make_system_error(ErrorCode::io_error, "cannot flush the directory of " + path.string(),
-                             errno);
-  }
   return content;
 }
 

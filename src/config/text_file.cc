@@ -50,7 +50,7 @@ Result<void> write_text_file(const std::filesystem::path& path, std::string_view
   if (::fdatasync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_file_error("write", path);
   }
-  return {};
+  return synchronize_directory(path.parent_path());
 }
 
 Result<void> create_private_directory(const std::filesystem::path& path) {
@@ -58,9 +58,28 @@ Result<void> create_private_directory(const std::filesystem::path& path) {
   // A failure to create the parents also fails mkdir, which reports it.
   std::error_code ignored_error;
   std::filesystem::create_directories(directory.parent_path(), ignored_error);
-  if (::mkdir(directory.c_str(), 0700) != 0 &&
-      (errno != EEXIST || !std::filesystem::is_directory(directory, ignored_error))) {
-    return make_file_error("create the directory", directory);
+  if (::mkdir(directory.c_str(), 0700) == 0) return synchronize_parents(directory);
+  if (errno == EEXIST && std::filesystem::is_directory(directory, ignored_error)) return {};
+  return make_file_error("create the directory", directory);
+}
+
+Result<void> synchronize_directory(const std::filesystem::path& path) {
+  const FileDescriptor directory(
+      ::open(path.empty() ? "." : path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory.is_valid() && ::fsync(directory.get()) == 0) return {};
+  // A directory can be writable without being readable, and some file systems cannot flush one.
+  if (errno == (directory.is_valid() ? EINVAL : EACCES)) return {};
+  return make_file_error("flush the directory", path);
+}
+
+Result<void> synchronize_parents(const std::filesystem::path& path) {
+  std::error_code ignored_error;
+  std::filesystem::path child = std::filesystem::canonical(path, ignored_error);
+  struct stat status{};
+  if (::stat(child.c_str(), &status) != 0) return make_file_error("flush the directory of", path);
+  for (const dev_t device = status.st_dev; child.has_relative_path(); child = child.parent_path()) {
+    if (::stat(child.parent_path().c_str(), &status) != 0 || status.st_dev != device) break;
+    EVAC_TRY(synchronize_directory(child.parent_path()));
   }
   return {};
 }

@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 #include "client/snapshot_holder.h"
-#include "config/text_file.h"
+#include "tools/backup/backup_base.h"
 #include "tools/backup/backup_reader.h"
 #include "tools/backup/backup_writer.h"
 #include "tools/cli/commands.h"
@@ -26,24 +26,6 @@ Json convert_uuid_to_json(const std::optional<Uuid>& uuid) {
   return uuid ? Json(fmt::format("{}", *uuid)) : Json();
 }
 
-/// Returns the newest earlier snapshot that has a complete chain in `directory`.
-std::optional<SnapshotRecord> choose_backup_base(const FoundSnapshot& found,
-                                                 const std::filesystem::path& directory) {
-  const std::vector<SnapshotRecord> snapshots = list_ready_snapshots(found.volume);
-  for (const SnapshotRecord& snapshot : std::views::reverse(snapshots)) {
-    const std::filesystem::path path = directory / make_backup_name(snapshot.uuid);
-    if (std::error_code absence;
-        snapshot.limit >= found.snapshot.limit || !std::filesystem::exists(path, absence)) {
-      continue;
-    }
-    const Result<std::vector<BackupFile>> chain = load_backup_chain(path);
-    if (chain) return snapshot;
-    print_diagnostic("evac: warning: not using {} as the base: {}\n", path.string(),
-                     chain.error().message);
-  }
-  return std::nullopt;
-}
-
 /// Returns the manifest of the backup at `path`, if its whole chain is intact.
 Task<std::optional<BackupManifest>> find_intact_backup(std::filesystem::path path) {
   const Result<std::vector<BackupFile>> chain = load_backup_chain(std::move(path));
@@ -53,46 +35,89 @@ Task<std::optional<BackupManifest>> find_intact_backup(std::filesystem::path pat
   co_return verification.errors.empty() ? std::optional(chain->front().manifest) : std::nullopt;
 }
 
+/// Release 0.4 has named the holds of all directories like the certificate.
+Task<Result<void>> release_former_holds(VolumeClient& client, const FoundSnapshot& found,
+                                        const BackupDirectory& directory) {
+  for (const SnapshotRecord& snapshot : found.volume.snapshots.records) {
+    if (std::error_code absence;
+        std::ranges::count(snapshot.holds, found.required_hold) > 0 &&
+        std::filesystem::exists(directory.get_backup_path(snapshot.uuid), absence)) {
+      const HoldSnapshotsRequest request{
+          {{found.volume.id, snapshot.uuid}}, found.required_hold, true};
+      EVAC_CO_TRY(co_await client.get_controllers().call(request));
+    }
+  }
+  co_return {};
+}
+
 Result<void> create_backup(Invocation& invocation, ClusterSession& session,
                            const BackupOptions& options) {
-  const FoundSnapshot found = EVAC_TRY(fetch_snapshot(session, options.source));
+  // A wrong name creates no directory.
+  const Uuid uuid = EVAC_TRY(fetch_snapshot(session, options.source)).snapshot.uuid;
+  const std::unique_ptr<BackupDirectory> directory =
+      EVAC_TRY(BackupDirectory::lock_directory(options.directory, options.source.volume_name, [&] {
+        print_diagnostic("Waiting for the backup of another volume in {}\n", options.directory);
+      }));
+  // The former holder of the lock can have moved the hold.
+  FoundSnapshot found = EVAC_TRY(fetch_snapshot(session, options.source));
+  found.snapshot = EVAC_TRY(find_ready_snapshot(found.volume, uuid));
   const SnapshotRecord& snapshot = found.snapshot;
-  EVAC_TRY(create_private_directory(options.directory));
-  std::error_code ignored_error;
-  const std::filesystem::path directory =
-      std::filesystem::canonical(options.directory, ignored_error);
   const std::filesystem::path path =
-      std::filesystem::path(options.directory) / make_backup_name(snapshot.uuid);
+      std::filesystem::path(options.directory) / make_backup_name(uuid);
   // Each directory has its own chain, and so its own hold.
   const std::string hold =
-      !found.required_hold.empty()
-          ? found.required_hold
-          : fmt::format("backup-{:08x}", compute_crc32c(to_bytes(directory.string())));
+      fmt::format("{}{:08x}", found.required_hold.empty() ? "backup-" : found.required_hold + ':',
+                  compute_crc32c(to_bytes(directory->get_path().string())));
+  const std::vector<SnapshotRecord> snapshots = list_ready_snapshots(found.volume);
+  const auto position = std::ranges::find(snapshots, uuid, &SnapshotRecord::uuid);
+  const auto choose_base = [&](std::span<const SnapshotRecord> candidates) {
+    return choose_backup_base(directory->get_path(), found.volume.name, snapshots, candidates);
+  };
+  const BackupBase base = EVAC_TRY(choose_base({snapshots.begin(), position}));
+  for (const std::string& warning : base.warnings) print_diagnostic("evac: warning: {}\n", warning);
+  // The hold stays with a later snapshot if the next backup will continue that one's.
+  const std::span<const SnapshotRecord> later_snapshots(position + 1, snapshots.end());
+  const std::optional<Uuid> later_uuid = EVAC_TRY(choose_base(later_snapshots)).uuid;
+
   std::optional<Uuid> base_uuid;
   uint64_t copied_bytes = 0;
   EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const std::optional<SnapshotRecord> base = choose_backup_base(found, directory);
     SnapshotHolder holder(client.get_controllers(), found.volume, hold);
-    EVAC_CO_TRY(co_await holder.hold_only(snapshot.uuid, base ? base->uuid : snapshot.uuid));
+    const Uuid held_base = later_uuid.value_or(base.uuid.value_or(uuid));
+    const Result<void> first_hold = co_await holder.hold_only(uuid, held_base);
+    // A backup without a hold is better than none. The end of the command reports it.
+    if (!first_hold && first_hold.error().code != ErrorCode::permission_denied)
+      co_return first_hold;
     const std::optional<BackupManifest> existing =
         options.is_full ? std::nullopt : co_await find_intact_backup(path);
     if (existing) {
       base_uuid = existing->base_uuid;
     } else {
       // The damage of an existing backup can be in its base.
-      if (base && !options.is_full && !std::filesystem::exists(path, ignored_error))
-        base_uuid = base->uuid;
+      if (std::error_code absence; !options.is_full && !std::filesystem::exists(path, absence))
+        base_uuid = base.uuid;
       const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await open_snapshot(client, found));
       ChangedRanges ranges =
           EVAC_CO_TRY(co_await list_changed_ranges(*source, base_uuid.value_or(Uuid())));
       copied_bytes = count_data_bytes(ranges);
       EVAC_CO_TRY(
-          co_await write_backup(*source, std::move(ranges), directory,
-                                {found.volume.name, snapshot.name, snapshot.uuid, base_uuid,
+          co_await write_backup(*source, std::move(ranges), *directory,
+                                {found.volume.name, snapshot.name, uuid, base_uuid,
                                  format_utc_time(snapshot.creation_time), snapshot.size_bytes},
                                 make_progress_printer("Backing up " + found.get_path())));
     }
-    co_return co_await holder.hold_only(snapshot.uuid, snapshot.uuid);
+    const Uuid next_base = EVAC_CO_TRY(choose_base(later_snapshots)).uuid.value_or(uuid);
+    if (later_uuid && next_base == uuid) {
+      print_diagnostic("evac: warning: {} is later, but belongs to the former chain\n",
+                       directory->get_backup_path(*later_uuid).string());
+    }
+    EVAC_CO_TRY(co_await release_former_holds(client, found, *directory));
+    const Result<void> last_hold = co_await holder.hold_only(next_base, next_base);
+    if (!last_hold) {
+      print_diagnostic("evac: warning: the next backup can be a full one: {}\n",
+                       last_hold.error().message);
+    }
+    co_return {};
   }));
   print_result(
       invocation,

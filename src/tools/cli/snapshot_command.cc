@@ -1,4 +1,7 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <set>
 
 #include "map/snapshot_creation.h"
 #include "nbd/export_name.h"
@@ -122,17 +125,25 @@ template <typename Request>
 Result<void> change_snapshots(Invocation& invocation, ClusterSession& session,
                               const SnapshotPath& path, Request request, std::string_view verb) {
   std::vector<std::string> volume_names;
+  std::set<std::string> holds;
   for (const VolumeRecord& volume :
        EVAC_TRY(session.call_controller(ListSnapshotsRequest{path.volume_name})).volumes) {
     const std::vector<SnapshotRecord>& records = volume.snapshots.records;
     const auto snapshot = std::ranges::find(records, path.snapshot_name, &SnapshotRecord::name);
     if (snapshot == records.end()) continue;
     request.snapshots.push_back({volume.id, snapshot->uuid});
+    holds.insert(snapshot->holds.begin(), snapshot->holds.end());
     volume_names.push_back(volume.name);
   }
   if (volume_names.empty()) {
     return make_error(ErrorCode::not_found,
                       "snapshot '{}' does not exist; see `evac snapshot list`", format_path(path));
+  }
+  if constexpr (std::same_as<Request, HoldSnapshotsRequest>) {
+    if (request.is_release && !holds.contains(request.hold)) {
+      return make_error(ErrorCode::not_found, "snapshot '{}' has no hold '{}'; it has holds=[{}]",
+                        format_path(path), request.hold, fmt::join(holds, ", "));
+    }
   }
   EVAC_TRY(session.call_controller(request, kSnapshotChangeTimeout));
   print_result(invocation, {{"name", path.snapshot_name}, {"volumes", volume_names}},

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+
+#include "map/snapshot_records.h"
+#include "tools/backup/manifest.h"
+
+/// Chooses the backup that an incremental one continues.
+namespace evac {
+
+/// qemu opens a chain recursively, with one descriptor for each file; it fails at about 1,000.
+inline constexpr size_t kMaximumBackupChainLength = 400;
+
+struct BackupBase {
+  /// Absent if the backup must be a full one.
+  std::optional<Uuid> uuid;
+  /// Why later backups were not chosen.
+  std::vector<std::string> warnings;
+};
+
+/// Returns the newest of the `candidates` that has a complete chain in `directory`, unless a later
+/// full backup of the volume has ended that chain, or the chain has the maximum length.
+/// `snapshots` are all ready ones of `volume_name`, oldest first. `candidates` are consecutive ones
+/// among them, which end before the snapshot to back up, or with the newest one.
+Result<BackupBase> choose_backup_base(const std::filesystem::path& directory,
+                                      const std::string& volume_name,
+                                      std::span<const SnapshotRecord> snapshots,
+                                      std::span<const SnapshotRecord> candidates);
+
+}  // namespace evac

@@ -1,0 +1,94 @@
+"""The lock of a backup directory, the choice of a base, and the hold that keeps it."""
+
+import subprocess
+from pathlib import Path
+
+from harness.cluster import MIB, Cluster
+from harness.polling import wait_until
+from harness.programs import COMMAND_TIMEOUT
+from snapshot_data import get_error
+from test_backup import back_up, create_history
+from volume_data import assert_contents, create_filled_volume
+
+
+def count_holds(cluster, name):
+    return [len(row["holds"]) for row in cluster.run_json("snapshot", "list", name)]
+
+
+def test_backup_is_refused_beside_a_running_one_of_its_volume(cluster, tmp_path):
+    directory = tmp_path / "backups"
+    create_filled_volume(cluster, "scans", 8 * MIB)
+    for index in range(3):
+        cluster.run("snapshot", "create", f"scans/s{index}")
+    back_up(cluster, "scans/s0", directory)
+    cluster.run("volume", "limit", "scans", "--bandwidth=64KiB")
+    command = cluster.make_command("backup", "create", "scans/s1", "--directory", directory,
+                                   "--full")
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: list(directory.glob("*.tmp")), "the temporary file")
+            assert "another backup" in get_error(cluster, "backup", "create", "scans/s2",
+                                                 "--directory", directory)
+        finally:
+            cluster.run("volume", "limit", "scans", "--bandwidth=0")
+        assert process.wait(COMMAND_TIMEOUT) == 0
+    full_uuid = cluster.run_json("snapshot", "list", "scans")[1]["uuid"]
+    assert back_up(cluster, "scans/s2", directory)["base_uuid"] == full_uuid
+
+
+def test_next_backup_continues_the_new_chain_of_an_earlier_snapshot(module_cluster, tmp_path):
+    cluster, directory = module_cluster, tmp_path / "backups"
+    states = create_history(cluster, "chained")
+    former = [back_up(cluster, f"chained/s{index}", directory) for index in (0, 2)]
+    back_up(cluster, "chained/s1", directory, "--full")
+    assert count_holds(cluster, "chained") == [0, 1, 0]
+    cluster.run("snapshot", "create", "chained/s3")
+    path = back_up(cluster, "chained/s3", directory)["path"]
+    for backup in former:
+        Path(backup["path"]).unlink()
+    cluster.run("backup", "restore", path, "chained-restored")
+    assert_contents(cluster.connect("chained-restored"), states[2])
+
+
+def test_backup_of_an_earlier_snapshot_leaves_the_hold_on_the_next_base(module_cluster, tmp_path):
+    cluster, directory = module_cluster, tmp_path / "backups"
+    create_history(cluster, "earlier")
+    back_up(cluster, "earlier/s0", directory)
+    back_up(cluster, "earlier/s2", directory, "--full")
+    for name in ("s0", "s1"):
+        back_up(cluster, f"earlier/{name}", directory)
+        assert count_holds(cluster, "earlier") == [0, 0, 1]
+
+
+def test_volume_that_has_needed_larger_extents_is_restored(module_cluster, tmp_path):
+    cluster = module_cluster
+    cluster.run("volume", "create", "large", "--size=5TiB", "--extent-size=16GiB")
+    handle = cluster.connect("large")
+    handle.pwrite(b"a" * MIB, 0)
+    cluster.run("snapshot", "create", "large/first")
+    cluster.run("backup", "restore", back_up(cluster, "large/first", tmp_path)["path"], "copy")
+    assert cluster.connect("copy").pread(MIB, 0) == b"a" * MIB
+
+
+def test_reader_certificate_keeps_the_bases_of_two_directories(start_cluster, tmp_path):
+    cluster = start_cluster(tls=True)
+    create_history(cluster, "scans")
+    cluster.run("certificates", "issue", "reader", "vault", "--volume", "scans")
+    reader = Cluster(cluster.directory / "certificates" / "vault")
+    # The hold of release 0.4
+    reader.run("snapshot", "hold", "scans/s0", "vault")
+    for name, directory, hold_counts in (("s0", "daily", [1, 0, 0]), ("s0", "weekly", [2, 0, 0]),
+                                         ("s1", "daily", [1, 1, 0]), ("s2", "daily", [1, 0, 1]),
+                                         ("s2", "weekly", [0, 0, 2])):
+        back_up(reader, f"scans/{name}", tmp_path / directory)
+        assert count_holds(cluster, "scans") == hold_counts
+    third = reader.run("backup", "create", "scans/s1", "--directory", tmp_path / "monthly")
+    assert "already holds 2" in third.stderr
+    assert "only the hold" in get_error(reader, "snapshot", "hold", "scans/s0", "other:vault")
+
+
+def test_release_of_an_absent_hold_fails(module_cluster):
+    module_cluster.create_volume("released", MIB)
+    module_cluster.run("snapshot", "create", "released/first")
+    module_cluster.run("snapshot", "hold", "released/first", "site-b")
+    assert "site-b" in get_error(module_cluster, "snapshot", "release", "released/first", "site_b")
