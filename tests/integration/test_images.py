@@ -54,11 +54,16 @@ def test_file_keeps_its_holes_in_both_directions(module_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("flags, unit", [([], 512), (["--shared"], BLOCK_SIZE)])
-def test_pipe_without_a_size_grows_the_volume(module_cluster, flags, unit):
-    # One block in each chunk of 2 MiB makes the volume grow twice with little data.
+def test_pipe_must_deliver_exactly_its_size(module_cluster, flags, unit):
     contents = b"".join(os.urandom(BLOCK_SIZE).ljust(2 * MIB, b"\0") for _ in range(26)) + b"end"
     name = f"piped-{unit}"
-    result = run_with_input(module_cluster, contents, "import", "-", name, *flags)
+    command = ("import", "-", name, *flags)
+    refusal = run_with_input(module_cluster, contents, *command)
+    assert refusal.returncode == 2 and b"--size" in refusal.stderr
+    assert find_volume(module_cluster, name) is None
+    short = run_with_input(module_cluster, contents, *command, f"--size={52 * MIB + unit}")
+    assert short.returncode == 1 and b"ended after" in short.stderr
+    result = run_with_input(module_cluster, contents, *command, f"--size={len(contents)}")
     assert result.returncode == 0, result.stderr
     assert find_volume(module_cluster, name)["shared"] == bool(flags)
     assert export_bytes(module_cluster, name) == contents + bytes(unit - 3)
@@ -81,13 +86,14 @@ def test_interrupted_import_is_partial_until_it_is_repeated(module_cluster):
                                               "-").stderr
 
     contents = bytes(MIB) + os.urandom(MIB)
-    assert run_with_input(module_cluster, contents, "import", "-", "interrupted").returncode == 0
+    assert run_with_input(module_cluster, contents, "import", "-", "interrupted",
+                          "--size=2MiB").returncode == 0
     assert export_bytes(module_cluster, "interrupted") == contents
 
 
 @pytest.mark.parametrize("contents, flags, message", [
-    (b"", [], "is empty"),
-    (b"QFI\xfb" + bytes(508), [], "qcow2"),
+    (b"", ["--size=512"], "is empty"),
+    (b"QFI\xfb" + bytes(508), ["--size=512"], "qcow2"),
     (bytes(1024), ["--size=512"], "more than --size"),
 ], ids=["empty", "qcow2", "long"])
 def test_invalid_image_creates_no_volume(module_cluster, contents, flags, message):
@@ -126,7 +132,8 @@ def test_export_of_an_owned_volume_uses_a_snapshot(module_cluster):
 def test_write_during_an_export_without_a_snapshot_fails_it(module_cluster, is_shared):
     name = f"changed-{is_shared}"
     if is_shared:
-        run_with_input(module_cluster, os.urandom(4 * MIB), "import", "-", name, "--shared")
+        run_with_input(module_cluster, os.urandom(4 * MIB), "import", "-", name, "--shared",
+                       "--size=4MiB")
     else:
         create_filled_volume(module_cluster, name, 4 * MIB)
     wait_until(lambda: module_cluster.run_json("volume", "show", name)["owner"] is None, "no owner")
@@ -138,3 +145,62 @@ def test_write_during_an_export_without_a_snapshot_fails_it(module_cluster, is_s
         errors = process.communicate(timeout=COMMAND_TIMEOUT)[1]
     assert process.returncode == 1 and b"was written during its export" in errors
     assert_contents(module_cluster.connect(name), b"x" * BLOCK_SIZE)
+
+
+@pytest.mark.parametrize("is_hole", [False, True])
+def test_write_that_is_undone_fails_the_export_of_a_shared_volume(module_cluster, is_hole):
+    name, original = f"undone-{is_hole}", (b"\0" if is_hole else b"a") * BLOCK_SIZE
+    module_cluster.run("volume", "create", name, "--size=4MiB", "--shared")
+    handle = module_cluster.connect(name)
+    handle.pwrite(os.urandom(3 * MIB), MIB)
+    if not is_hole:
+        handle.pwrite(original, 0)
+    with start_command(module_cluster, "export", name, "-") as process:
+        process.stdout.read(1)
+        handle.pwrite(b"x" * BLOCK_SIZE, 0)
+        handle.zero(BLOCK_SIZE, 0) if is_hole else handle.pwrite(original, 0)
+        errors = process.communicate(timeout=COMMAND_TIMEOUT)[1]
+    assert process.returncode == 1 and b"was written during its export" in errors
+    assert export_bytes(module_cluster, name).startswith(original)
+
+
+def test_export_to_another_name_of_a_standard_stream(module_cluster):
+    contents = create_filled_volume(module_cluster, "streamed", MIB)
+    assert run_with_input(module_cluster, b"", "export", "streamed",
+                          "/dev/stdout").stdout == contents
+    assert run_with_input(module_cluster, b"", "export", "streamed", "/dev/stderr").returncode == 1
+
+
+@pytest.mark.parametrize("is_created", [False, True])
+def test_export_keeps_a_file_that_has_appeared_meanwhile(cluster, tmp_path, is_created):
+    contents = create_filled_volume(cluster, "scans", 4 * MIB)
+    cluster.run("snapshot", "create", "scans/first")
+    path = tmp_path / "image"
+    if is_created:
+        path.touch()
+    cluster.run("volume", "limit", "scans", "--bandwidth=64KiB")
+    with start_command(cluster, "export", "scans/first", path) as process:
+        wait_until(lambda: list(tmp_path.glob("image.partial-*")), "the temporary file")
+        path.write_bytes(b"other")
+        cluster.run("volume", "limit", "scans", "--bandwidth=0")
+        errors = process.communicate(timeout=COMMAND_TIMEOUT)[1]
+    assert process.returncode == 1 and b"--force" in errors
+    assert path.read_bytes() == b"other"
+    path.write_bytes(b"")
+    cluster.run("volume", "export", "scans/first", path)
+    assert path.read_bytes() == contents
+
+
+def test_export_releases_its_hold_if_its_snapshot_must_stay(module_cluster):
+    module_cluster.create_volume("held", 4 * MIB)
+    handle = module_cluster.connect("held")
+    handle.pwrite(os.urandom(4 * MIB), 0)
+    module_cluster.run("snapshot", "create", "held/first", "--keep=1d")
+    with start_command(module_cluster, "export", "held", "-") as process:
+        process.stdout.read(1)
+        name = module_cluster.run_json("snapshot", "list", "held")[1]["name"]
+        module_cluster.run("snapshot", "hold", f"held/{name}", "mirror")
+        process.communicate(timeout=COMMAND_TIMEOUT)
+    assert process.returncode == 0
+    assert [row["holds"] for row in module_cluster.run_json("snapshot", "list", "held")] == [
+        [], ["mirror"]]

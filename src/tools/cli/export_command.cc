@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "base/checksum.h"
+#include "client/volume_handle.h"
 #include "protocol/client_messages.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/image_file.h"
@@ -24,12 +24,9 @@ struct ExportOptions {
 struct ExportedImage {
   uint64_t size_bytes = 0;
   uint64_t data_bytes = 0;
-  /// Of the blocks that are not zeros, and their offsets. Computed only for a shared volume.
-  uint64_t digest = 0;
 };
 
-/// Reads the data of `volume` concurrently, and passes it to `writer` in order, unless that is
-/// null.
+/// Reads the data of `volume` concurrently, and passes it to `writer` in order.
 Task<Result<ExportedImage>> read_image(Volume& volume, std::shared_ptr<ImageWriter> writer,
                                        TransferProgress progress) {
   const ChangedRanges ranges = EVAC_CO_TRY(co_await list_changed_ranges(volume));
@@ -45,11 +42,6 @@ Task<Result<ExportedImage>> read_image(Volume& volume, std::shared_ptr<ImageWrit
     ChangedRanges runs = split_by_zeros(data.get_span());
     std::erase_if(runs, std::mem_fn(&ChangedRange::is_zero));
     image.data_bytes += count_data_bytes(runs);
-    for (size_t start = 0; volume.is_shared() && start < data.size(); start += kBlockSize) {
-      const std::span block = data.get_span().subspan(start, kBlockSize);
-      if (!is_all_zeros(block)) image.digest += mix_bits(compute_hash(block) + offset + start);
-    }
-    if (!writer) co_return {};
     co_return co_await EventLoop::get_current().run_blocking([=]() -> Result<void> {
       for (const ChangedRange& run : runs) {
         EVAC_TRY(writer->write_data(offset + run.offset,
@@ -119,16 +111,16 @@ Task<Result<ExportedImage>> export_unowned_volume(VolumeClient& client,
                             .volume_uuid = compute_volume_uuid(lookup.cluster.id, record)};
   const std::shared_ptr<Volume> volume =
       EVAC_CO_TRY(co_await client.open_volume(record.name, options));
+  // The map records no write to a shared volume, but each one raises the version of its block.
+  auto& handle = dynamic_cast<VolumeHandle&>(*volume);
+  uint64_t digest = 0;
+  if (record.is_shared) digest = EVAC_CO_TRY(co_await handle.compute_version_digest());
   const ExportedImage image = EVAC_CO_TRY(
       co_await read_image(*volume, writer, make_progress_printer("Exporting " + record.name)));
-  if (record.is_shared) {
-    // The map records no write to a shared volume. Two equal passes held at the instant between
-    // them.
-    const ExportedImage second = EVAC_CO_TRY(
-        co_await read_image(*volume, nullptr, make_progress_printer("Verifying " + record.name)));
-    if (second.digest != image.digest) co_return make_written_error(record);
-  } else {
+  if (!record.is_shared) {
     EVAC_CO_TRY(co_await check_unwritten(client, record));
+  } else if (EVAC_CO_TRY(co_await handle.compute_version_digest()) != digest) {
+    co_return make_written_error(record);
   }
   co_return image;
 }
@@ -187,13 +179,15 @@ Result<ExportedImage> export_through_snapshot(ClusterSession& session, const Vol
     cleanup =
         session.call_controller(DeleteSnapshotsRequest{{{volume.id, id}}}, kVolumeChangeTimeout);
   }
-  if (cleanup && *hold) {
+  // A snapshot that remains, as under a mirror's hold, expires by itself. A hold does not.
+  if (*hold) {
     (*hold)->is_release = true;
-    cleanup = session.call_controller(**hold, kVolumeChangeTimeout);
+    const auto release = session.call_controller(**hold, kVolumeChangeTimeout);
+    if (!release) cleanup = release;
   }
   if (!cleanup) {
     print_diagnostic(
-        "evac: warning: volume '{}' can still have a snapshot and a hold named {}: {}\n",
+        "evac: warning: volume '{}' can still have a snapshot or a hold named {}: {}\n",
         volume.name, path.snapshot_name, cleanup.error().message);
   }
   return image;
@@ -219,7 +213,7 @@ Result<ExportedImage> export_image(ClusterSession& session, const std::string& n
 
 Result<void> export_volume(Invocation& invocation, ClusterSession& session,
                            const ExportOptions& options) {
-  const bool uses_stdout = options.path == "-";
+  const bool uses_stdout = is_standard_output(options.path);
   if (uses_stdout && invocation.is_json)
     return invocation.make_usage_error("--json needs standard output, so FILE cannot be -");
   const std::shared_ptr<ImageWriter> writer =

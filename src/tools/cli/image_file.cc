@@ -4,9 +4,12 @@
 #include <poll.h>
 #include <sys/stat.h>
 
+#include <cstdio>
 #include <filesystem>
 
 #include "base/ids.h"
+#include "config/text_file.h"
+#include "tools/backup/file_lock.h"
 
 namespace evac {
 namespace {
@@ -32,7 +35,22 @@ Result<FileDescriptor> duplicate_stream(int descriptor, std::string_view name) {
   return FileDescriptor(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
 }
 
+/// True if output to `path` would mix with that to `descriptor`. That to /dev/null does not.
+bool shares_stream(const std::filesystem::path& path, int descriptor) {
+  std::error_code ignored_error;
+  return is_open_as(path, descriptor) &&
+         (::isatty(descriptor) != 0 || !std::filesystem::is_character_file(path, ignored_error));
+}
+
+std::unexpected<Error> make_existence_error(std::string_view path) {
+  return make_error(ErrorCode::already_exists, "{} exists; add --force to overwrite it", path);
+}
+
 }  // namespace
+
+bool is_standard_output(const std::string& path) {
+  return path == "-" || shares_stream(path, STDOUT_FILENO);
+}
 
 Result<std::shared_ptr<ImageReader>> ImageReader::open_image(const std::string& path) {
   auto reader = std::make_shared<ImageReader>();
@@ -94,14 +112,23 @@ Result<ImageReader::Chunk> ImageReader::read_chunk(std::span<std::byte> buffer) 
 Result<std::shared_ptr<ImageWriter>> ImageWriter::create_image(const std::string& path,
                                                                bool may_overwrite) {
   auto writer = std::make_shared<ImageWriter>();
-  writer->name_ = path == "-" ? "standard output" : path;
+  const bool uses_stdout = is_standard_output(path);
+  writer->name_ = uses_stdout ? "standard output" : path;
+  writer->may_overwrite_ = may_overwrite;
   struct stat status{};
-  const bool exists = path != "-" && ::stat(path.c_str(), &status) == 0;
+  const bool exists = !uses_stdout && ::stat(path.c_str(), &status) == 0;
   if (exists && !may_overwrite &&
       (S_ISBLK(status.st_mode) || (S_ISREG(status.st_mode) && status.st_size > 0))) {
-    return make_error(ErrorCode::already_exists, "{} exists; add --force to overwrite it", path);
+    return make_existence_error(path);
   }
-  if (path == "-") {
+  // duplicate_stream has the better message for a terminal.
+  if (shares_stream(uses_stdout ? "/dev/stdout" : path, STDERR_FILENO) &&
+      (!uses_stdout || ::isatty(STDOUT_FILENO) == 0)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} is also standard error, whose messages would damage the image",
+                      writer->name_);
+  }
+  if (uses_stdout) {
     writer->file_ = EVAC_TRY(duplicate_stream(STDOUT_FILENO, writer->name_));
   } else if (exists && !S_ISREG(status.st_mode)) {
     // O_EXCL refuses a mounted device.
@@ -168,11 +195,23 @@ Result<void> ImageWriter::finish_image(uint64_t size_bytes) {
   // A pipe has nothing to flush.
   if (::fsync(file_.get()) != 0 && errno != EINVAL) return make_write_error();
   if (temporary_path_.empty()) return {};
-  if (::rename(temporary_path_.c_str(), name_.c_str()) != 0) return make_write_error();
+  EVAC_TRY(rename_image());
   temporary_path_.clear();
-  const FileDescriptor directory(::open(std::filesystem::absolute(name_).parent_path().c_str(),
-                                        O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.is_valid() && ::fsync(directory.get()) != 0) return make_write_error();
+  return synchronize_directory(std::filesystem::path(name_).parent_path());
+}
+
+Result<void> ImageWriter::rename_image() const {
+  const char* source = temporary_path_.c_str();
+  FileDescriptor empty_file;
+  if (!may_overwrite_) {
+    if (::renameat2(AT_FDCWD, source, AT_FDCWD, name_.c_str(), RENAME_NOREPLACE) == 0) return {};
+    // NFS refuses the flag.
+    if (errno != EEXIST && errno != EINVAL) return make_write_error();
+    // Of several exports, only the first finds the file empty.
+    empty_file = EVAC_TRY(lock_file(name_));
+    if (::lseek(empty_file.get(), 0, SEEK_END) != 0) return make_existence_error(name_);
+  }
+  if (::rename(source, name_.c_str()) != 0) return make_write_error();
   return {};
 }
 

@@ -10,6 +10,9 @@
 /// Raw images in files, devices and pipes. All calls block. The path "-" is a standard stream.
 namespace evac {
 
+/// True for "-", and for another name of that stream, such as /dev/stdout.
+bool is_standard_output(const std::string& path);
+
 class ImageReader {
  public:
   struct Chunk {
@@ -40,7 +43,8 @@ class ImageReader {
 /// A regular file gets its name only in `finish_image`.
 class ImageWriter {
  public:
-  /// Refuses a device, or a file that is not empty, unless `may_overwrite`.
+  /// Refuses a device, or a file that is not empty, unless `may_overwrite`. `finish_image` also
+  /// refuses a file that has appeared meanwhile.
   static Result<std::shared_ptr<ImageWriter>> create_image(const std::string& path,
                                                            bool may_overwrite);
   ImageWriter() = default;
@@ -55,12 +59,14 @@ class ImageWriter {
  private:
   Result<void> write_bytes(std::span<const std::byte> bytes);
   Result<void> advance_offset(uint64_t offset);
+  Result<void> rename_image() const;
   std::unexpected<Error> make_write_error() const;
 
   FileDescriptor file_;
   std::string name_;
   /// Empty unless the file is yet to be renamed to `name_`.
   std::string temporary_path_;
+  bool may_overwrite_ = false;
   bool supports_holes_ = false;
   uint64_t offset_ = 0;
 };

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "client/volume_handle.h"
 #include "map/names.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/image_file.h"
@@ -14,10 +13,6 @@ namespace {
 
 constexpr size_t kImportChunkSize = 2 * kMiB;
 constexpr size_t kConcurrentImportChunks = 32;
-/// Without a size, the volume grows once this many chunks wait. Each growth is a commit, so the
-/// number doubles up to the maximum. The first step fills a stripe group.
-constexpr size_t kFirstGrowthChunks = 8;
-constexpr size_t kMaximumGrowthChunks = 64;
 constexpr std::string_view kImportCommand = "evac volume import ";
 
 struct ImportOptions {
@@ -64,37 +59,32 @@ Result<void> check_raw_format(std::string_view name, std::span<const std::byte> 
 /// Reads an image in order, and writes its blocks of data concurrently to a new, partial volume.
 class ImageImporter {
  public:
+  /// Precondition: `reader` or `options` has a size.
   ImageImporter(VolumeClient& client, const ImportOptions& options,
                 std::shared_ptr<ImageReader> reader)
       : client_(client),
         options_(options),
         reader_(std::move(reader)),
-        image_size_(reader_->get_size() ? reader_->get_size() : options.size_bytes),
+        image_size_(reader_->get_size() ? *reader_->get_size() : options.size_bytes.value()),
         progress_(make_progress_printer("Importing " + options.request.name)) {}
 
   Task<Result<VolumeRecord>> import_image() {
-    size_t growth_chunks = kFirstGrowthChunks;
     for (bool is_last = false; !is_last;) {
-      is_last = EVAC_CO_TRY(co_await read_chunk());
+      Chunk chunk = EVAC_CO_TRY(co_await read_chunk());
+      is_last = chunk.is_last;
       if (is_last) EVAC_CO_TRY(check_image_end());
-      if (image_size_ || is_last || unwritten_.size() >= growth_chunks) {
-        growth_chunks = std::min(2 * growth_chunks, kMaximumGrowthChunks);
-        EVAC_CO_TRY(co_await provide_size(
-            options_.size_bytes.value_or(round_up_size(image_size_.value_or(offset_)))));
-        for (Chunk& chunk : std::exchange(unwritten_, {})) {
-          ++writing_count_;
-          writes_.spawn(write_chunk(std::move(chunk)));
-        }
+      if (!target_) target_ = EVAC_CO_TRY(co_await create_target());
+      if (!is_all_zeros(chunk.data.get_span())) {
+        ++writing_count_;
+        writes_.spawn(write_chunk(std::move(chunk)));
       }
-      const size_t limit = is_last       ? 0
-                           : image_size_ ? kConcurrentImportChunks
-                                         : kMaximumGrowthChunks;
+      const size_t limit = is_last ? 0 : kConcurrentImportChunks - 1;
       while (status_ && writing_count_ > limit) co_await write_ended_.wait();
       EVAC_CO_TRY(status_);
-      report_progress(is_last);
+      progress_(offset_ - std::min<uint64_t>(writing_count_ * kImportChunkSize, offset_),
+                image_size_);
     }
     EVAC_CO_TRY(co_await finish_transfer(client_, *target_));
-    target_->record.size_bytes = target_->volume->get_size();
     target_->record.transfer.reset();
     co_return target_->record;
   }
@@ -105,6 +95,7 @@ class ImageImporter {
   struct Chunk {
     uint64_t offset = 0;
     Buffer data;
+    bool is_last = false;
   };
 
   uint64_t round_up_size(uint64_t size_bytes) const {
@@ -112,8 +103,7 @@ class ImageImporter {
     return divide_rounding_up(size_bytes, unit) * unit;
   }
 
-  /// Returns true at the end of the image.
-  Task<Result<bool>> read_chunk() {
+  Task<Result<Chunk>> read_chunk() {
     const Buffer buffer = Buffer::allocate(kImportChunkSize);
     const auto [offset, length] = EVAC_CO_TRY(co_await EventLoop::get_current().run_blocking(
         [reader = reader_, buffer] { return reader->read_chunk(buffer.get_span()); }));
@@ -123,8 +113,7 @@ class ImageImporter {
     EVAC_CO_TRY(check_image_fits(reader_->get_size().value_or(offset_)));
     const Buffer data = buffer.slice(0, round_up_size(length));
     std::ranges::fill(data.get_span().subspan(length), std::byte{0});
-    if (!is_all_zeros(data.get_span())) unwritten_.push_back({offset, data});
-    co_return length < buffer.size();
+    co_return Chunk{offset, data, length < buffer.size()};
   }
 
   Result<void> check_image_fits(uint64_t size_bytes) const {
@@ -136,33 +125,19 @@ class ImageImporter {
   Result<void> check_image_end() const {
     if (offset_ == 0)
       return make_error(ErrorCode::invalid_argument, "{} is empty", reader_->get_name());
-    if (round_up_size(offset_) >= image_size_.value_or(0)) return {};
-    return make_error(ErrorCode::invalid_argument, "{} ended after {} of {} bytes{}",
-                      reader_->get_name(), offset_, *image_size_,
-                      reader_->get_size()
-                          ? ""
-                          : "; if it is complete, omit --size, and then run `evac volume grow`");
+    if (offset_ == image_size_) return {};
+    return make_error(ErrorCode::invalid_argument, "{} ended after {} of {} bytes",
+                      reader_->get_name(), offset_, image_size_);
   }
 
-  /// Creates or grows the volume.
-  Task<Result<void>> provide_size(uint64_t size_bytes) {
-    if (!target_) {
-      CreateVolumeRequest request = options_.request;
-      request.size_bytes = size_bytes;
-      // Only the creation sees a volume that a killed import is still creating.
-      auto target = co_await begin_creating_transfer(client_, request, make_transfer());
-      if (!target && target.error().code == ErrorCode::already_exists) {
-        EVAC_CO_TRY(co_await purge_interrupted_import());
-        target = co_await begin_creating_transfer(client_, request, make_transfer());
-      }
-      target_ = EVAC_CO_TRY(std::move(target));
-    } else if (size_bytes > target_->volume->get_size()) {
-      const GrowVolumeRequest request{target_->record.id, size_bytes,
-                                      make_reference(target_->record)};
-      EVAC_CO_TRY(co_await client_.get_controllers().call(request, kVolumeChangeTimeout));
-      dynamic_cast<VolumeHandle&>(*target_->volume).raise_size(size_bytes);
-    }
-    co_return {};
+  Task<Result<TransferTarget>> create_target() {
+    CreateVolumeRequest request = options_.request;
+    request.size_bytes = round_up_size(options_.size_bytes.value_or(image_size_));
+    // Only the creation sees a volume that a killed import is still creating.
+    auto target = co_await begin_creating_transfer(client_, request, make_transfer());
+    if (target || target.error().code != ErrorCode::already_exists) co_return target;
+    EVAC_CO_TRY(co_await purge_interrupted_import());
+    co_return co_await begin_creating_transfer(client_, request, make_transfer());
   }
 
   VolumeTransfer make_transfer() const {
@@ -189,7 +164,6 @@ class ImageImporter {
   }
 
   Task<void> write_chunk(Chunk chunk) {
-    const Semaphore::Permit permit = co_await write_permits_.acquire();
     ChangedRanges runs = split_by_zeros(chunk.data.get_span());
     std::erase_if(runs, std::mem_fn(&ChangedRange::is_zero));
     data_bytes_ += count_data_bytes(runs);
@@ -204,26 +178,16 @@ class ImageImporter {
     write_ended_.notify_all();
   }
 
-  void report_progress(bool is_last) const {
-    const uint64_t waiting_bytes = (writing_count_ + unwritten_.size()) * kImportChunkSize;
-    progress_(offset_ - std::min(waiting_bytes, offset_),
-              is_last ? offset_ : image_size_.value_or(kUnknownTotal));
-  }
-
   VolumeClient& client_;
   const ImportOptions& options_;
   std::shared_ptr<ImageReader> reader_;
-  /// Absent for a pipe without --size.
-  std::optional<uint64_t> image_size_;
+  uint64_t image_size_;
   TransferProgress progress_;
   std::optional<TransferTarget> target_;
   /// The end of what has been read.
   uint64_t offset_ = 0;
   uint64_t data_bytes_ = 0;
-  /// The chunks that the volume is too small for.
-  std::vector<Chunk> unwritten_;
   size_t writing_count_ = 0;
-  Semaphore write_permits_{kConcurrentImportChunks};
   Signal write_ended_;
   Result<void> status_;
   TaskScope writes_;
@@ -233,6 +197,12 @@ Result<void> import_volume(Invocation& invocation, ClusterSession& session,
                            const ImportOptions& options) {
   EVAC_TRY(validate_name("volume", options.request.name, kMaximumVolumeNameLength));
   const std::shared_ptr<ImageReader> reader = EVAC_TRY(ImageReader::open_image(options.path));
+  if (!reader->get_size() && !options.size_bytes) {
+    return invocation.make_usage_error(
+        fmt::format("{} has no known size, so --size must give the length of the image; nothing "
+                    "else shows that its producer has died",
+                    reader->get_name()));
+  }
   VolumeRecord volume;
   uint64_t data_bytes = 0;
   EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
@@ -264,8 +234,8 @@ void register_import_command(Command volume_group) {
       .add_option({"NAME", "", "Name of the new volume", Presence::required}, request.name,
                   parse_text)
       .add_option({"--size", "SIZE",
-                   "Size of the volume (default: that of the image). A pipe must deliver exactly "
-                   "this much"},
+                   "Size of the volume (default: that of the image). A pipe needs it, and must "
+                   "deliver exactly this much"},
                   options->size_bytes, parse_size)
       .add_flag("--shared", "As in `evac volume create`", request.is_shared)
       .add_flag("--reserve", "As in `evac volume create`", request.is_reserved)

@@ -18,9 +18,8 @@ TransferProgress make_progress_printer(std::string label) {
     next_time = now + (is_terminal ? 250ms : 5s);
     is_line_open = !is_last;
     const double rate = static_cast<double>(copied_bytes) / to_seconds(now - start_time);
-    print_diagnostic("{}{}: {}{}, {}/s{}", is_terminal ? "\r\x1b[K" : "", label,
-                     format_size(copied_bytes),
-                     total_bytes == kUnknownTotal ? "" : " of " + format_size(total_bytes),
+    print_diagnostic("{}{}: {} of {}, {}/s{}", is_terminal ? "\r\x1b[K" : "", label,
+                     format_size(copied_bytes), format_size(total_bytes),
                      format_size(static_cast<uint64_t>(rate)), is_terminal && !is_last ? "" : "\n");
   };
 }

@@ -4,9 +4,6 @@
 
 namespace evac {
 
-/// The total of a transfer from a pipe.
-inline constexpr uint64_t kUnknownTotal = UINT64_MAX;
-
 /// Returns a callback that prints on stderr how far a transfer has come: several times a second on
 /// a terminal, and otherwise every five seconds. A transfer that ends within a second is silent.
 TransferProgress make_progress_printer(std::string label);
