@@ -6,11 +6,11 @@
 
 **Cause.** The writes after the signal were direct, and took the disk from the destaging. The stop knew only the bindings of open disks.
 
-**Fix.** At a stop, the destaging has the priority of clients, and their writes wait for it. The tester's case then took 9.3 s (one run, on a loaded machine),
+**Fix.** At a stop, the destaging has the priority of clients, and their writes wait for it. The tester's case then took 9.3 and 10.4 s (two runs, on a loaded machine),
 so the 10 s now start again with each destaged block, for up to a minute. The stop is clean only if every hard disk that the map or a path shows is known to be unbound.
 Otherwise the server names the cause and exits with status 1.
 
 **Test.** `LogStopTest`, `LogReplayTest.StopIsCleanOnlyIfEveryDiskIsKnownToBeUnbound` and `test_stop_before_the_replay_is_reported_as_unclean`.
 
-**Cost.** Writes to a stopping disk wait for its destaging. A server with a hard disk that has not opened, or has died while bound, exits with status 1 until that disk is removed
+**Cost.** A stop can exceed the 10 s that release 0.4 promised; no test of the project covers the extension. Writes to a stopping disk wait for its destaging. A server with a hard disk that has not opened, or has died while bound, exits with status 1 until that disk is removed
 and the server has read its records again. `evac cluster down` does not report that status.
