@@ -79,18 +79,23 @@ TEST_F(IncarnationTest, RollbackRevivesNoWriteThatASalvageHasRemoved) {
 }
 
 TEST_F(IncarnationTest, RollbackRevivesNoWriteThatAReversionHasRemoved) {
-  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+  run_gateways([&](VolumeClient& former_gateway, VolumeClient& gateway) -> Task<Result<void>> {
     const DiskId holder = entry.current[0];
+    const Connection former_owner = co_await connect(former_gateway, "a");
+    EVAC_CO_TRY(co_await former_owner->write(0, make_block(kAcknowledgedValue)));
+    EVAC_CO_TRY(co_await write_block(gateway, holder, get_record().generation, kAbandonedValue, 2));
     // No periodic renewal falls between the image and its return.
     co_await sleep_for(3 * kPeriod - get_wall_time().time_since_epoch() % kPeriod);
     const TimePoint period_end = get_now() + kPeriod;
     const MemoryDisk image = get_image(holder);
     corrupt_blocks(holder, kAbandonedValue);
+    EXPECT_FALSE(EVAC_CO_TRY(co_await read_replica(gateway, holder)).has_content);
     while (true) {
       const auto read = co_await read_replica(gateway, holder);
       if (read && read->status.is_verified && !read->block.data.empty()) break;
       co_await sleep_for(10ms);
     }
+    co_await fence_volume(gateway);
     const Connection owner = EVAC_CO_TRY(co_await discard_write(gateway));
     while (!get_record().is_settled()) co_await sleep_for(10ms);
     EXPECT_LT(get_now(), period_end);
@@ -106,12 +111,14 @@ TEST_F(IncarnationTest, EarlyAcceptanceRevivesNoWriteThatThePeersDisprove) {
     co_await restart_server(gateway, holder, damaged_image);
     const Connection owner = EVAC_CO_TRY(co_await discard_write(gateway));
     EVAC_CO_TRY(co_await expect_settled(gateway));
-    get_holder().stop_process(StopKind::kill);
+    for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::kill);
     get_image(holder) = damaged_image;
     get_holder().start_process();
-    // The first request that the disk serves precedes the end of its synchronization.
+    co_await sleep_for(kStartTime);
+    // The acceptance is refused until the peers return, and then precedes the disk's own retry.
+    for (const size_t index : {1, 2}) get_server(entry.current[index]).start_process();
     while (!co_await call_replica(gateway, holder, Generation::none, AcceptSalvageRequest{})) {
-      co_await sleep_for(100us);
+      co_await sleep_for(1ms);
     }
     co_await sleep_for(kStartTime);
     get_server(entry.current[2]).stop_process(StopKind::kill);
@@ -206,8 +213,11 @@ TEST_F(IncarnationTest, PowerLossRestoresNoMarkThatTheStatusHasDropped) {
     get_image(entry.current[0]) = image;
     get_holder().start_process();
     while (!co_await has_check(gateway, "salvaged_disk")) co_await sleep_for(10ms);
+    // The commit of the erasure takes longer than a heartbeat.
+    cluster.inject_faults(get_slot(entry.current[0]), {.latency = 1s});
     while (co_await has_check(gateway, "salvaged_disk")) co_await sleep_for(10ms);
     for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::power_loss);
+    cluster.inject_faults(get_slot(entry.current[0]), {.latency = 0s});
     get_holder().start_process();
     co_await sleep_for(kStartTime);
     EXPECT_FALSE(co_await has_check(gateway, "salvaged_disk"));

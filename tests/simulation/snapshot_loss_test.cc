@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "client/volume_transfer.h"
+#include "map/incarnation.h"
 #include "map/snapshots.h"
 #include "protocol/loss_messages.h"
 #include "protocol/snapshot_messages.h"
@@ -172,7 +173,8 @@ TEST_P(AcceptedCloneTest, DamagesOnlyLaterSnapshots) {
                   .image;
     };
     // No renewal of an incarnation reveals the clones.
-    co_await sleep_for(31s - get_wall_time().time_since_epoch() % 10s + 1s);
+    co_await sleep_for(kStartTime);
+    database.set_conditions({.read_only_key = fmt::format("{}00000000", kIncarnationPrefix)});
     std::vector images{get_image(0), get_image(1), get_image(2)};
     EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
     EVAC_CO_TRY(co_await call_controller(CreateSnapshotRequest{"scans", "first", base_}, 2min));
@@ -183,6 +185,7 @@ TEST_P(AcceptedCloneTest, DamagesOnlyLaterSnapshots) {
       get_image(index) = images[(index + 1) % kReplicaCount];
     }
     co_await start_servers(members);
+    database.set_conditions({});
     co_await sleep_for(kStartTime);
     RpcClientPool connections(*client_network);
     const MapState state = load_map();

@@ -190,6 +190,8 @@ Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk, b
   const DiskList members = co_await look_up_other_members(shard, disk);
   EVAC_CO_TRY(check_members_present(shard, disk, members));
   if (!is_forced) EVAC_CO_TRY(co_await check_member_logs(shard, disk.id, members));
+  // A member can have returned since the first attempt.
+  EVAC_CO_TRY(co_await synchronize_unverified_extents(shard, disk));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
   EVAC_CO_TRY(co_await record_losses(shard, disk));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
