@@ -10,3 +10,4 @@
   the writes of the present session and of shared volumes would still return.
 - **Test.** `AcceptedCloneTest`, `DiscardedWriteTest.FailedMemberThatReturnsAfterAnAcceptanceChangesNoRead`, the former expected failure in `test_snapshot_losses.py`, and `acceptance_renews_join` in Spin.
 - **Cost.** One map commit for each page with such an extent. A failed disk that returns before its replacement counts as salvaged. A moved disk that has missed any change of a volume's record costs its snapshots the accepted extents.
+- **Wrong guess.** `AcceptedCloneTest` first passed without the fix, because a periodic renewal had revealed the clones. It now makes the map refuse the renewals.
