@@ -20,7 +20,7 @@ commit on: the members have every write.
 
 The merge of two histories by `accept-loss` had the same mistake, and now gives each holder a set of its own. `check_safe_to_fail` and `min_copies` read the copy sets, so they see the merged ones.
 
-**Tests.** `InterruptedMergeTest`, and `spec/merge.pml`.
+**Tests.** `InterruptedMergeTest`, `spec/merge.pml`, and the `CrashSeeds` of `SuccessiveRecoveryTest`, of which 2 of 100 fail on release 0.4.
 
 **Cost.** One returned holder no longer suffices while the other two are offline: the extent waits for a second one, or for `evac disk fail`. A server of release 0.4
 ignores the flag, so a rebuild during a rolling upgrade keeps the window of procedures-1 on those servers.

@@ -9,8 +9,10 @@
 
 **Fix.** [Salvaged disks now supply their records](0.4-procedures-8-salvaged-disks-block-rebuild.md), so the map has the volume. If they return after the rebuild, the acceptance asks for a reconciliation first.
 
+The acceptance also skipped unconfirmed extents without blocks, whose writes can all have been in the log. It now marks them too.
+
 A mark on the disk, as the tester proposed, would not reach a map that gets the volume from other disks while this one is absent.
 
-**Test.** `SalvagedRebuildTest.AcceptanceWaitsUntilTheMapCanMarkTheSnapshots`.
+**Tests.** `SalvagedRebuildTest.Acceptance*`.
 
 **Cost.** One more command in that case.

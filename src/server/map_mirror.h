@@ -42,6 +42,7 @@ class MapMirror {
   Task<Result<void>> commit_entries();
   /// Relates the entry of `update` to the data that the disk holds of the extent.
   Lineage find_lineage(const ExtentUpdate& update) const;
+  const std::set<ExtentId>& get_extents() const { return extents_; }
   /// True if the disk keeps a copy of `extent` that it neither serves nor may free.
   bool is_unassigned(ExtentId extent) const { return unassigned_extents_.contains(extent); }
   /// Adds the disk's state to a heartbeat.

@@ -75,5 +75,19 @@ TEST_F(SalvagedRebuildTest, AcceptanceWaitsUntilTheMapCanMarkTheSnapshots) {
   });
 }
 
+TEST_F(SalvagedRebuildTest, AcceptanceMarksAnExtentWithoutBlocks) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("reports", 1));
+    EVAC_CO_TRY(co_await call_controller(CreateVolumeRequest{"scans", kExtentSize, false, {2, 2}}));
+    EVAC_CO_TRY(co_await call_controller(CreateSnapshotRequest{"scans", "first", {1, 1}}, 2min));
+    EVAC_CO_TRY(co_await mark_disks_salvaged());
+    EVAC_CO_TRY(co_await rebuild_from(servers_));
+    co_await sleep_for(2 * kStartTime);
+    EVAC_CO_TRY(co_await accept_salvage());
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans/first", -1, 1);
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::salvaged_rebuild_test

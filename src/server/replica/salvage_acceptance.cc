@@ -141,7 +141,8 @@ Task<Result<void>> record_losses(ShardState& shard, HostedDisk& disk) {
   for (const ExtentId extent : list_doubtful_extents(shard, disk)) {
     requests[extent.volume].unverified_indices.push_back(extent.index);
   }
-  for (const ExtentId extent : disk.store->list_extents()) {
+  // An extent without blocks can have had all its writes in the lost log.
+  for (const ExtentId extent : disk.mirror.get_extents()) {
     if (!disk.replicas.contains(extent) &&
         may_lack_snapshot_writes(shard, *disk.store, extent.volume)) {
       requests[extent.volume].unassigned_indices.push_back(extent.index);
