@@ -108,7 +108,7 @@ TEST_F(BackupDirectoryTest, LockMakesTheBackupOfAnInterruptedCommandDurable) {
   const std::filesystem::path backup = path_ / make_backup_name(make_uuid(1));
   std::filesystem::rename(get_manifest_path(backup), get_pending_manifest_path(backup));
   durable_names = &names_;
-  ASSERT_TRUE(lock_backups());
+  const auto target = lock_backups().value();
   EXPECT_THAT(names_[path_],
               IsSupersetOf(Names{backup.filename(), get_manifest_path(backup).filename()}));
   EXPECT_EQ(names_[path_.parent_path()], Names{"scans"});
