@@ -9,6 +9,6 @@
 **Fix.** After `no_space`, `copy_changes` trims the target's changes, and tries once more if earlier ones had taken space. It always waits for the settling.
 Zeroing the source's holes first was rejected: it needs the allocation of the whole snapshot in every revert.
 
-**Test.** `test_secondary_that_a_pull_has_filled_is_promoted`. The wait has no test in the project.
+**Test.** `test_secondary_that_a_pull_has_filled_is_promoted`, with and without its source. The wait has no test in the project.
 
 **Cost.** A pull that does not fit writes and frees its data in each attempt.

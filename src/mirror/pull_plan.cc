@@ -1,5 +1,7 @@
 #include "mirror/pull_plan.h"
 
+#include <algorithm>
+#include <functional>
 #include <ranges>
 
 namespace evac {

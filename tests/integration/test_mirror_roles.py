@@ -149,7 +149,8 @@ def test_group_with_a_new_member_can_be_promoted(sites, is_pulled):
     assert ("wednesday" in list_snapshot_names(second, "index")) == is_pulled
 
 
-def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster):
+@pytest.mark.parametrize("is_source_lost", [False, True])
+def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster, is_source_lost):
     first, second = start_cluster(**SITE_OPTIONS, disk_size="128MiB"), start_cluster(**SITE_OPTIONS)
     first.create_volume("scans", 64 * MIB)
     contents = change_volume(first, "scans", bytes(64 * MIB), list(range(256)))
@@ -163,6 +164,10 @@ def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster):
     wait_for_release(first, "scans")
     first.run("snapshot", "create", "scans/large")
     wait_until(lambda: "full" in str(get_mirror(second, "scans")["last_error"]), "a failed pull")
-    first.stop_all()
+    if is_source_lost:
+        first.stop_all()
+    else:
+        result = first.run_json("volume", "revert", "scans", "small", "--discard-changes")
+        wait_for_pull(second, "scans", result["reverted_snapshot"])
     second.run("mirror", "promote", "scans", "--force")
     assert_contents(second.connect("scans"), contents)

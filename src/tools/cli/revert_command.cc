@@ -57,18 +57,17 @@ Result<void> check_whole_group(ClusterSession& session, const std::string& group
   return {};
 }
 
-/// Returns the name of the snapshot of the result, or an empty one. Warns if `plan` has left the
-/// newest snapshot with other contents.
+/// Returns the name of the snapshot of the result, or an empty one. Warns if that has left the
+/// newest snapshot with other contents, as `kept_name` has.
 Result<std::string> fetch_result_name(ClusterSession& session, const std::string& target,
-                                      const RevertPlan& plan) {
+                                      const RevertPlan& plan, const std::string& kept_name) {
   const VolumeRecord volume =
       EVAC_TRY(session.call_controller(ListSnapshotsRequest{target})).volumes.front();
   if (find_ready_snapshot(volume, plan.result_name)) return plan.result_name;
-  const SnapshotSet snapshots = list_ready_snapshots(volume);
-  if (volume.mirror.role == MirrorRole::primary && !snapshots.empty() &&
-      snapshots.back().is_superseded) {
+  if (volume.mirror.role == MirrorRole::primary &&
+      (!kept_name.empty() || !is_current_snapshot(plan.volumes.front(), plan.snapshots.front()))) {
     print_diagnostic(
-        "evac: warning: '{}' can have no further snapshot; delete some and take one, so that "
+        "evac: warning: no snapshot of the result could be taken; take one of '{}', so that "
         "mirrors and backups get the reverted contents\n",
         target);
   }
@@ -115,7 +114,8 @@ Result<void> revert_volumes(Invocation& invocation, ClusterSession& session,
   for (SnapshotHolder& holder : holders) EVAC_TRY(session.get_loop().run(holder.release_all()));
   for (size_t index = 0; index < volumes.size(); ++index)
     EVAC_TRY(check_fully_reverted(volumes[index], plan.snapshots[index].uuid));
-  const std::string result_name = EVAC_TRY(fetch_result_name(session, options.name, plan));
+  const std::string result_name =
+      EVAC_TRY(fetch_result_name(session, options.name, plan, kept_name));
   print_result(invocation,
                {{"volumes", names},
                 {"snapshot", options.snapshot_name},
