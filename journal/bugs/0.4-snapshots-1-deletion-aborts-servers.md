@@ -20,6 +20,8 @@ The index applies the changes, and frees slots, once the last record is durable.
 
 **Tests.** `LongChainTest.*` (two of the three abort without the fix) and `LayerIndexTest.EveryPrefixOfChangesGivesEachSnapshotItsPreviousOrNextVersion`.
 
+With the fix removed, one of the first three seeds that take about 250 snapshots at large revisions aborted in the same place (250000005).
+
 **Cost.** None in the format. A change with one run has the same record as before.
 
 **Upgrade.** With 256 snapshots, all three servers of release 0.4 aborted, and again after a restart. Started with this fix, they reclaimed the two versions, all 254 snapshots had their contents, and `fsck` was clean.

@@ -27,6 +27,9 @@ Then `volume list` failed, and so did `volume delete`, which listed all volumes 
 
 None of these was built.
 
+**A mistake in the fix.** A joined list first had the revision of its first page. Seed 250000037 then showed a fence of a shared volume that succeeded and fenced nothing: the volume's record, from a later page,
+had a claim after that revision, and a fence spares such writers. The list of volumes now has the revision of its last page. A backup keeps that of its first, so that none of its records passes for a later one.
+
 **Not paged.** The entries of one disk, its inventory, the trash and a restored backup are one message of up to 1 GiB. All but the trash must be of one revision.
 A record still grows beyond 192 KiB with accepted losses, by about 12 bytes for each extent, and with fences. A change that exceeds a transaction is refused with an error that says so.
 

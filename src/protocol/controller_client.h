@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "net/rpc/rpc_client.h"
+#include "protocol/method.h"
 #include "protocol/volume_paging.h"
 
 namespace evac {
@@ -60,6 +61,9 @@ class ControllerClient {
       auto page = EVAC_CO_TRY(co_await send_request(request, timeout, affinity));
       std::ranges::move(page.volumes, std::back_inserter(response.volumes));
       response.next_volume = page.next_volume;
+      // A fence or deletion spares the writers that have claimed after the list's revision, so that
+      // must not precede any record. A backup's revision must not follow one.
+      if constexpr (Request::kMethod == Method::list_volumes) response.revision = page.revision;
     }
     std::ranges::sort(response.volumes, {}, &VolumeRecord::name);
     co_return response;

@@ -1,6 +1,7 @@
 // Maps whose volume records exceed one message or one transaction.
 
 #include "map/snapshots.h"
+#include "net/rpc/rpc_server.h"
 #include "protocol/shard_messages.h"
 #include "protocol/snapshot_messages.h"
 #include "server/omitted_records.h"
@@ -88,6 +89,28 @@ TEST_F(LargeRecordTest, ListsAndBackupHaveEveryVolumeInBoundedPages) {
     EXPECT_EQ(EVAC_CO_TRY(co_await call_controller(BackupMapRequest{})).disks.size(), 3);
     const auto named = EVAC_CO_TRY(co_await fetch_one_page(ListVolumesRequest{make_name(30)}));
     EXPECT_EQ(named.volumes.at(0).name, make_name(30));
+    co_return {};
+  });
+}
+
+TEST_F(LargeRecordTest, RevisionOfAListPrecedesNoneOfItsRecords) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_large_records());
+    VolumeRecord last = *load_map().find_volume(make_name(kVolumeCount - 1));
+    RpcClient controller(*client_network, cluster.get_controller_addresses()[0]);
+    RpcServer proxy;
+    proxy.add_handler<ListVolumesRequest>(
+        [&](const ListVolumesRequest& request) -> Task<Result<ListVolumesRequest::Response>> {
+          last.settings.revision = database.get_revision();
+          EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(last.id), last)));
+          co_return co_await controller.call(request);
+        });
+    proxy.start(EVAC_CO_TRY(client_network->listen("client:1")));
+    RpcClientPool connections(*client_network);
+    ControllerClient controllers(connections, {"client:1"});
+    const auto listing = EVAC_CO_TRY(co_await controllers.call(ListVolumesRequest{}));
+    EXPECT_EQ(listing.volumes.front().settings.revision, last.settings.revision);
+    EXPECT_GT(listing.revision, last.settings.revision);
     co_return {};
   });
 }
