@@ -14,5 +14,7 @@ accepted loss already counts as a change of its extents.
 **What no design avoids.** A new snapshot has what the volume reads. If the present disks know nothing of the absent ones, or the operator lets a writer use outdated extents, that is the older state.
 The extent gets two histories when the others return, and its snapshots then fail.
 
-**Cost.** With three absent servers, more extents of volumes with snapshots are unconfirmed, and returning disks confirm them only once fewer than three are absent. If three never return, those extents need
-`volume accept-loss`, and a missed snapshot stays `damaged`.
+**Cost.** With three absent servers, more extents of volumes with snapshots are unconfirmed. If three never return, a missed snapshot stays `damaged`.
+
+**Still open.** After the rebuild the holders store the rebuilt record, so their absence no longer shows, and a further outdated holder that returns confirms the extent.
+Counting no witness of such an extent closed that, but [lost intact snapshots](0.4-fixes2-1-2-3-regressions-of-unknown-limits.md), and was undone. Each disk would have to keep what its record included before the rebuild; that was not built.

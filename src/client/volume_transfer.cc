@@ -175,7 +175,8 @@ Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
   if (!volume && volume.error().code == ErrorCode::already_exists) {
     const Result<VolumeRecord> existing = co_await fetch_volume_record(client, request.name);
     // A volume that has had a snapshot is being reverted, and has data that the source lacks.
-    if (existing && existing->layers.head == Layer::base && existing->transfer &&
+    if (existing && existing->snapshots.records.empty() &&
+        existing->snapshots.deleted_uuids.empty() && existing->transfer &&
         existing->transfer->source == transfer.source &&
         existing->size_bytes == request.size_bytes) {
       volume = existing;

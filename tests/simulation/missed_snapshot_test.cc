@@ -109,5 +109,55 @@ TEST_F(MissedSnapshotTest, MissedDeletionPrecedesTheExtentsWhoseVersionsAreRecla
   });
 }
 
+TEST_F(MissedSnapshotTest, SnapshotOfTwoAbsentMembersReturnsAfterAGrowth) {
+  run_operator([&]() -> Task<Result<void>> {
+    id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    EVAC_CO_TRY(co_await fill_and_release(2, 1));
+    const std::vector<Machine*> members = list_members({id_, 0});
+    members[0]->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await take_snapshot("scans", "missed", {.lock_duration = 1h}));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({members[1], members[2]})));
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id_, kExtentCount * kExtentSize}));
+    co_await sleep_for(2 * kStartTime);
+    EVAC_CO_TRY(co_await complete_map());
+    co_return co_await expect_value("scans/missed", 2, 1);
+  });
+}
+
+class LateMemberTest : public MapRecoveryTest {
+ protected:
+  LateMemberTest() : MapRecoveryTest({.server_count = 8, .extent_blocks = kExtentBlocks}) {}
+};
+
+TEST_F(LateMemberTest, LateMembersConfirmTheirExtentBesideThreeAbsentServers) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    EVAC_CO_TRY(co_await call_controller(CreateSnapshotRequest{"scans", "known", {1, 1}}, 2min));
+    const std::vector<Machine*> members = list_members({id, 0});
+    std::vector<Machine*> servers = list_other_servers(members);
+    servers.resize(servers.size() - kReplicaCount);
+    servers.push_back(members[0]);
+    EVAC_CO_TRY(co_await rebuild_from(servers));
+    co_await start_servers({members[1], members[2]});
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans/known", 1, 1);
+  });
+}
+
+TEST_F(MissedSnapshotTest, InterruptedCloneResumesAfterAnIncompleteRebuild) {
+  run_operator([&]() -> Task<Result<void>> {
+    const CreateVolumeRequest request{.name = "scans", .size_bytes = kExtentSize};
+    const VolumeTransfer transfer{.source = {1, 1}, .command = "clone"};
+    {
+      const auto client = create_client();
+      EVAC_CO_TRY(co_await begin_creating_transfer(*client, request, transfer));
+    }
+    EVAC_CO_TRY(co_await rebuild_from(list_members({load_record("scans").id, 0})));
+    const auto client = create_client();
+    EVAC_CO_TRY(co_await begin_creating_transfer(*client, request, transfer));
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::missed_snapshot_test

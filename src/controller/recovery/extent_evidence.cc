@@ -333,8 +333,6 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
     was_unconfirmed |= entry->is_unconfirmed;
     if (latest == nullptr || entry->epoch > latest->epoch) latest = entry;
   }
-  // The holders have received the rebuilt record since, so their copies show no absence.
-  if (was_unconfirmed && context.snapshot_limit) witnesses.clear();
 
   const auto has_present_member = [&](const ReplicaSet& disks) {
     return std::ranges::any_of(disks, [&](DiskId id) { return table.get_disk(id).is_present; });

@@ -117,6 +117,8 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
     }
     plan.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
   }
+  // The unknown limits stay until these disks are reconciled or removed.
+  if (plan.unconfirmed_volume_count > 0) plan.table.mark_missing_disks();
   planner.add_records(0);
   for (auto& [key, value] : common_records) plan.records.push_back({key, std::move(value)});
   co_return plan;
