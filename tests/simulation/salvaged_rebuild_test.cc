@@ -89,5 +89,18 @@ TEST_F(SalvagedRebuildTest, AcceptanceMarksAnExtentWithoutBlocks) {
   });
 }
 
+TEST_F(SalvagedRebuildTest, AcceptanceChecksTheMembersOfTheStoredEntries) {
+  run_operator([&]() -> Task<Result<void>> {
+    servers_ = list_members({EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id, 0});
+    EVAC_CO_TRY(co_await mark_disks_salvaged());
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({servers_.back()})));
+    servers_.pop_back();
+    co_await sleep_for(2 * kStartTime);
+    const Result<void> refusal = co_await accept_salvage();
+    EXPECT_THAT(refusal ? "" : refusal.error().message, testing::HasSubstr("is absent"));
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::salvaged_rebuild_test

@@ -53,13 +53,20 @@ bool may_lack_snapshot_writes(const ShardState& shard, const BlockStore& store, 
          layers_revision > decode_value<Revision>(mark->second).value_or(Revision::none);
 }
 
-/// Returns the other members of the unverified extents, after a lookup of their presence.
+/// Returns the other members of the unverified and unserved extents, with their presence known.
 Task<DiskList> look_up_other_members(ShardState& shard, const HostedDisk& disk) {
   std::set<DiskId> ids;
-  for (const ExtentId extent : disk.unverified_extents) {
-    for (const DiskId member : disk.replicas.at(extent)->entry.get_members()) {
+  const auto add_members = [&](const ExtentEntry& entry) {
+    for (const DiskId member : entry.get_members()) {
       if (member != disk.id) ids.insert(member);
     }
+  };
+  for (const ExtentId extent : disk.unverified_extents)
+    add_members(disk.replicas.at(extent)->entry);
+  // A rebuilt entry names no salvaged disk.
+  for (const ExtentId extent : disk.mirror.get_extents()) {
+    if (disk.replicas.contains(extent)) continue;
+    if (const auto stored = disk.mirror.find_stored_entry(extent)) add_members(*stored);
   }
   DiskList members(ids.begin(), ids.end());
   co_await shard.directory.refresh_locations(members);
