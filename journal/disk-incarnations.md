@@ -38,6 +38,13 @@ of a server are also separate threads. A page by id needs neither, and its disks
 
 A periodic renewal gets its response at once, and learns its outcome in the next period. A response after the batch delay of 1 s would have been hedged to all three controllers.
 
+An independent tester (a model) found two faults in the first version:
+
+| Id | Symptom | Cause and fix | Test in `IncarnationTest` |
+|---|---|---|---|
+| fixes3-1 | One controller without etcd stopped all periodic renewals, and two old images served old data again. | Its immediate response looked like a success, so no disk asked another controller. It now refuses while its map is not fresh. | `ControllerWithoutEtcdStopsNoRenewal` |
+| fixes3-3 | After a downgrade of the controllers and eight restarts, the next upgrade found all disks outdated. | The full list of proposals dropped its oldest, which was the committed one. It now replaces the latest. | `RestartsWithoutRenewalsDoNotOutdateADisk` |
+
 ## What remains
 
 | Case | Why |

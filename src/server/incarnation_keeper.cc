@@ -6,7 +6,9 @@
 namespace evac {
 namespace {
 
-/// A disk that has dropped the proposal which the map commits counts as outdated, which is safe.
+/// A further proposal replaces the latest one, because an earlier one can have been committed
+/// before controllers of release 0.4 took over. A disk that has dropped the map's incarnation is
+/// outdated.
 constexpr size_t kMaximumProposalCount = 8;
 constexpr Duration kRenewalCallTimeout = 5s;
 constexpr Duration kFirstRenewalRetryDelay = 50ms;
@@ -90,7 +92,7 @@ Task<Result<void>> IncarnationKeeper::store_proposal() {
       1 + (proposals.empty() ? stored_.recorded_number : proposals.back().number);
   const Proposal proposal{{number, get_random()()}, request_count_};
   StoredIncarnations stored = stored_;
-  if (proposals.size() == kMaximumProposalCount) stored.proposals.erase(stored.proposals.begin());
+  if (proposals.size() == kMaximumProposalCount) stored.proposals.pop_back();
   stored.proposals.push_back(proposal.incarnation);
   has_changed_ = false;
   RecordStore& records = store_.get_records();

@@ -225,6 +225,50 @@ TEST_F(IncarnationTest, PowerLossRestoresNoMarkThatTheStatusHasDropped) {
   });
 }
 
+TEST_F(IncarnationTest, ControllerWithoutEtcdStopsNoRenewal) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& /*other*/) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    const std::string host = cluster.get_controllers().front().get_host();
+    fabric.block_link(host, MapDatabase::kHost);
+    fabric.block_link(MapDatabase::kHost, host);
+    co_await sleep_for(kPeriod);
+    const uint64_t first_number = get_incarnation_number(entry.current[0]);
+    for (const TimePoint end_time = get_now() + 3 * kPeriod; get_now() < end_time;) {
+      EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+      co_await sleep_for(100ms);
+    }
+    EXPECT_GE(get_incarnation_number(entry.current[0]), first_number + 2);
+    co_return {};
+  });
+}
+
+TEST_F(IncarnationTest, RestartsWithoutRenewalsDoNotOutdateADisk) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    // No synchronization can then clear a mark.
+    for (const size_t index : {1, 2}) get_server(entry.current[index]).stop_process(StopKind::kill);
+    co_await restart_server(gateway, entry.current[0]);
+    get_holder().stop_process(StopKind::kill);
+    // The map then neither reports nor takes incarnations, like controllers of release 0.4.
+    const std::string key = fmt::format("{}00000000", kIncarnationPrefix);
+    const std::string page = *map.find_stored_value(key);
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(co_await store->commit({.changes = {{key}}}));
+    database.set_conditions({.read_only_key = key});
+    for (int count = 0; count < 10; ++count) {
+      get_holder().start_process();
+      co_await sleep_for(kStartTime);
+      get_holder().stop_process(StopKind::kill);
+    }
+    co_await sleep_for(kStartTime);
+    database.set_conditions({});
+    EVAC_CO_TRY(co_await store->commit({.changes = {{key, page}}}));
+    get_holder().start_process();
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(co_await has_check(gateway, "salvaged_disk"));
+    co_return {};
+  });
+}
+
 TEST_F(IncarnationTest, BusyDisksShareOneCommitInEachPeriodAndIdleOnesNeedNone) {
   size_t commit_count = 0;
   database.add_observer([&](const std::vector<KeyValue>& changes, Revision /*revision*/) {

@@ -181,6 +181,9 @@ TEST_P(AcceptedCloneTest, DamagesOnlyLaterSnapshots) {
     co_await sleep_for(1s);
     stop_members({id_, 0});
     if (!GetParam()) images = {get_image(0), get_image(1), get_image(2)};
+    // It changes the record, but no boundary. The command fails, because no disk stores the lock.
+    std::ignore = co_await call_controller(LockSnapshotsRequest{{{id_, base_}}, 1h}, 2s);
+    EXPECT_TRUE(is_locked(load_map().find_volume(id_)->snapshots.records.at(0), Duration{}));
     for (size_t index = 0; index < kReplicaCount; ++index) {
       get_image(index) = images[(index + 1) % kReplicaCount];
     }

@@ -66,6 +66,10 @@ Task<Result<RenewIncarnationRequest::Response>> IncarnationService::renew_incarn
     const RenewIncarnationRequest& request) {
   const MapState& state = controller_.get_map();
   EVAC_CO_TRY(co_await controller_.cache.wait_for_revision(Revision::none));
+  // The immediate response would keep the sender from asking another controller.
+  if (!request.is_urgent && !controller_.cache.is_fresh()) {
+    co_return make_error(ErrorCode::retry, "the controller's map is not fresh; is etcd up?");
+  }
   // The disk's record can be newer than this controller's map.
   if (request.is_urgent && state.find_disk(request.disk) == nullptr) {
     EVAC_CO_TRY(co_await controller_.volume_committer.catch_up());

@@ -6,6 +6,7 @@
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
 #include "server/migration/disk_checker.h"
+#include "server/relocation_mark.h"
 
 namespace evac {
 namespace {
@@ -152,8 +153,9 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
   auto store = EVAC_CO_TRY(co_await context_.open_store(path, std::move(disk.device), options));
   // The device can be an outdated copy, so its blocks prove nothing until a peer confirms them.
   if (is_relocated && !store->is_relocated()) {
+    // The empty mark proves no snapshot.
     EVAC_CO_TRY(store->get_records().put_record(std::string(kRelocatedKey),
-                                                encode_value(store->get_map_revision())));
+                                                encode_relocation_mark(*store).value_or("")));
     EVAC_CO_TRY(co_await store->get_records().commit_records());
   }
   co_return store;

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "protocol/loss_messages.h"
 #include "server/copy/synchronizer.h"
+#include "server/relocation_mark.h"
 
 namespace evac {
 namespace {
@@ -43,14 +44,7 @@ bool may_lack_writes(const BlockStore& store) {
 
 /// A possible clone has the contents of the snapshots that were ready when it left its server.
 bool may_lack_snapshot_writes(const ShardState& shard, const BlockStore& store, VolumeId volume) {
-  if (may_have_lost_records(store)) return true;
-  const RecordStore::Records& records = store.get_records().list_records();
-  const auto mark = records.find(kRelocatedKey);
-  if (mark == records.end()) return false;
-  // The view lacks the volume of an unassigned copy.
-  const Revision layers_revision = shard.view.get_layers_revision(volume);
-  return layers_revision == Revision::none ||
-         layers_revision > decode_value<Revision>(mark->second).value_or(Revision::none);
+  return may_have_lost_records(store) || has_snapshot_after_relocation(store, shard.view, volume);
 }
 
 /// Returns the other members of the unverified and unserved extents, with their presence known.
