@@ -144,6 +144,51 @@ TEST_F(LimitedSharedWriteTest, LargeWriteWaitsForItsLimitBeforeItsProof) {
   });
 }
 
+class LargeSharedTrimTest : public ScriptedClusterTest {
+ protected:
+  static constexpr uint32_t kTrimExtents = 17;
+  static constexpr uint32_t kExtentCount = 256;
+
+  LargeSharedTrimTest() : ScriptedClusterTest({.server_count = 12, .rack_count = 12}) {}
+
+  /// Returns the first of kTrimExtents consecutive extents of which none has both `disks`.
+  uint32_t find_available_extents(VolumeId volume, std::array<DiskId, 2> disks) const {
+    uint32_t first_index = 0;
+    for (uint32_t index = 0; index < first_index + kTrimExtents; ++index) {
+      EVAC_CHECK(index < kExtentCount);
+      const ExtentEntry entry = *map.find_entry({volume, index});
+      if (entry.has_member(disks[0]) && entry.has_member(disks[1])) first_index = index + 1;
+    }
+    return first_index;
+  }
+};
+
+TEST_F(LargeSharedTrimTest, TrimOfAnUnavailableExtentDelaysNoOtherTrim) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const CreateVolumeRequest request{.name = "volume",
+                                      .size_bytes = kExtentCount * kExtentSize,
+                                      .is_shared = true,
+                                      .stripe_width = 1};
+    const VolumeId id = EVAC_CO_TRY(co_await client.get_controllers().call(request)).id;
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    volume->set_write_gate({.probe_peer = []() -> Task<bool> { co_return true; }});
+    const ReplicaSet members = map.find_entry({id, 0})->current;
+    const uint32_t first_index = find_available_extents(id, {members[0], members[1]});
+    co_await sleep_for(kStartTime);
+    for (const DiskId disk : {members[0], members[1]})
+      get_server(disk).stop_process(StopKind::kill);
+    std::optional<Result<void>> waiting_result;
+    TaskScope waiting_trim;
+    waiting_trim.spawn(internal::store_result(volume->write_zeroes(0, kTrimExtents * kExtentSize),
+                                              waiting_result));
+    co_await sleep_for(1s);
+    EVAC_CO_TRY(co_await run_with_timeout(
+        kStartTime, volume->write_zeroes(first_index * kExtentSize, kTrimExtents * kExtentSize)));
+    EXPECT_FALSE(waiting_result);
+    co_return {};
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(WritesAndTrims, AbandonedSharedWriteTest, testing::Bool());
 
 }  // namespace
