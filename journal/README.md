@@ -13,6 +13,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 
 ### Replication
 
+- [Disk incarnations](disk-incarnations.md)
 - [Replication protocol: departures from the starting design](replication-protocol.md)
 - [Reads return only saved versions](reads-return-only-saved-versions.md)
 - [A synchronization needs one witness of each copy set](synchronization-with-witnesses.md)
@@ -142,6 +143,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 
 ### Drains
 
+- [What the fixes of release 0.4's losses cost](cost-of-the-fixes-of-0.4.md)
 - [The storm on realistic hard disks](nearline-storm.md)
 - [The drain rate with the write log](storm-with-the-write-log.md)
 - [A storm whose disks die, hang, return errors and slow down](drain-acceptance-run.md)

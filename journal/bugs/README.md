@@ -3,6 +3,86 @@
 Each record has a bug's symptom, cause, fix and test. A file name starts with the label under which the bug was reported.
 [Known issues](../../docs/known-issues.md) lists the open ones, and the [journal](../README.md) the design decisions.
 
+## Bugs of release 0.4
+
+- [A backup took half of its volume's limit (archive-10)](0.4-archive-10-backup-takes-limit.md)
+- [A client that had opened 10,000 volumes was fenced while it wrote (clients2-3)](0.4-clients2-3-session-report-exceeds-its-limit.md)
+- [A cluster refused the restore of its own large volume (backup-16)](0.4-backup-16-restore-of-large-volume.md)
+- [A deeply nested manifest crashed the backup commands (tenants-17)](0.4-tenants-17-nested-manifest.md)
+- [A delayed creation gave a deleted UUID to other contents (snapshots-12)](0.4-snapshots-12-reused-uuid.md)
+- [A deleted snapshot's version was never freed (A31, seed 780022757)](0.4-A31-retained-version-is-never-freed.md)
+- [A deletion on the source rolled the secondary back (backup-2)](0.4-backup-2-secondary-goes-back.md)
+- [A deletion that had failed took effect when a partition healed (clients2-5)](0.4-clients2-5-failed-deletion-takes-effect.md)
+- [A device that died during its scan counted as an empty ring (followup-3)](0.4-followup-3-dead-device-reads-as-empty-ring.md)
+- [A disk that could not store its replay never opened (writelog-1, writelog-4)](0.4-writelog-1-4-replay-keeps-disk-closed.md)
+- [A failed demotion left no writable site (archive-6, field-6)](0.4-archive-6-demotion-without-snapshot.md)
+- [A forced promotion of a group mixed two snapshots (backup-8)](0.4-backup-8-promotion-by-name.md)
+- [A full record space lost and damaged snapshots](0.4-snapshots-2-full-record-space-loses-snapshots.md)
+- [A full server aborted after its restart (review-2)](0.4-review-2-full-server-aborts-at-restart.md)
+- [A gateway without controllers opened a partial volume (snapshots-6, connectors-2)](0.4-snapshots-6-open-of-partial-volume.md)
+- [A group with a new member could not be promoted (field-5)](0.4-field-5-grown-group.md)
+- [A large site confirmed a restored map without a possible write set](0.4-A12-restored-etcd-serves-old-data.md)
+- [A late promotion let the base of the failback expire (archive-8)](0.4-archive-8-failback-base-expires.md)
+- [A loss that was accepted during a pull was never restored (tools2-1)](0.4-tools2-1-loss-during-transfer.md)
+- [A migrated guest wrote after `volume fence` (connectors-6)](0.4-connectors-6-guest-writes-after-fence.md)
+- [A mirror without any pull raised no check (backup-13)](0.4-backup-13-no-first-pull.md)
+- [A planned promotion lacked the last writes after an early `mirror start` (backup-11)](0.4-backup-11-early-mirror-start.md)
+- [A power loss during a migration silently truncated a journal of format 1 (J14)](0.4-J14-migration-truncates-journal.md)
+- [A power loss restored the mark of a confirmed disk](0.4-seed-61-erased-mark-returns.md)
+- [A printed command ran a tenant's shell code, and lacked its options (tenants-5, tenants-11)](0.4-tenants-5-printed-command-runs-shell-code.md)
+- [A promotion printed a time after writes that it lacked (backup-7)](0.4-backup-7-creation-time.md)
+- [A rack's loss stopped the controllers (overload-1, overload-2, overload-3)](0.4-overload-1-rack-loss-stops-controllers.md)
+- [A rebuild merged the copies of former members (procedures-3, procedures-4, J7, J8)](0.4-procedures-3-missing-entry-counts-as-membership.md)
+- [A rebuild took the writes of one history for outdated](0.4-J6-floor-of-other-history-erases-blocks.md)
+- [A removal without --force gave up a write log (writelog-3, writelog-5)](0.4-writelog-3-5-removal-gives-up-log.md)
+- [A repeated backup exited 0 for a name that was not durable (followup-7)](0.4-followup-7-backup-not-durable.md)
+- [A restored image of etcd ended a lock](0.4-snapshots-13-restored-etcd-ends-lock.md)
+- [A restored volume had silently left its group (archive-2, archive-3)](0.4-archive-2-restored-volume-leaves-group.md)
+- [A revert released a user's hold (followup-8)](0.4-followup-8-revert-releases-hold.md)
+- [A revert that a loss had interrupted left its volume partial for ever](0.4-revert-stays-partial-after-loss.md)
+- [A rolled-back disk revived a discarded write (core-2, followup-1, A1)](0.4-core-2-discarded-write-returns.md)
+- [A salvage that was accepted before the reconciliation left a snapshot ready](0.4-tools2-2-salvage-leaves-snapshot-ready.md)
+- [A secondary that a pull had filled could not be promoted (backup-5, backup-12, backup-15)](0.4-backup-5-full-secondary.md)
+- [A server crashed when it registered again during `disk add` (followup-4)](0.4-followup-4-addition-outlives-registrar.md)
+- [A server stopped looking for its missing flash device (writelog-6)](0.4-writelog-6-late-flash-is-never-found.md)
+- [A session report ended another tenant's writer, or exhausted a controller (tenants-3, tenants-4)](0.4-tenants-3-session-report-ends-other-writer.md)
+- [A snapshot returned blocks that were written after it (core2-1)](0.4-core2-1-snapshot-reads-later-data.md)
+- [A stop left writes in the log, or looked clean although it was not (writelog-7, followup-5)](0.4-writelog-7-followup-5-unclean-stop.md)
+- [A third site kept data beyond the end of a smaller snapshot (backup-1)](0.4-backup-1-stale-tail.md)
+- [A version floor caused two histories](0.4-procedures-13-floor-causes-two-histories.md)
+- [After a rebuild, an acceptance ignored the missing logs of other members](0.4-fixes2-5-acceptance-after-rebuild-ignores-logs.md)
+- [An abandoned write to a shared volume replaced a later one (core-1, followup-9, connectors-1, connectors-15)](0.4-core-1-abandoned-shared-write.md)
+- [An export left a hold that never ended (backup-14)](0.4-backup-14-export-leaks-hold.md)
+- [An export mixed text into its image, or replaced a new file (backup-10, backup-18)](0.4-backup-10-export-targets.md)
+- [An import purged the volume that another had just completed (backup-4)](0.4-backup-4-import-purges-complete-volume.md)
+- [An operator certificate alone destroyed a locked snapshot (tenants-1)](0.4-tenants-1-operator-destroys-locked-snapshot.md)
+- [Blank disks hid a lost map](0.4-procedures-5-blank-disks-hide-lost-map.md)
+- [Concurrent backups destroyed a file or continued a former chain (backup-3, followup-6)](0.4-backup-3-concurrent-backups.md)
+- [Deleting snapshots aborted all three servers of an extent (snapshots-1, review-1)](0.4-snapshots-1-deletion-aborts-servers.md)
+- [Mirrors and backups took the data that a revert or promotion had given up (archive-4, backup-19)](0.4-archive-4-newest-snapshot-has-given-up-data.md)
+- [Missed renames lost names, and restored a fence](0.4-procedures-14-missed-change-is-merged-wrongly.md)
+- [No command rebuilt a map whose disks were all salvaged](0.4-procedures-8-salvaged-disks-block-rebuild.md)
+- [No locked snapshot reached the secondary (archive-1)](0.4-archive-1-mirror-skips-locked-snapshots.md)
+- [One write after an incomplete rebuild dropped a locked snapshot](0.4-snapshots-14-incomplete-rebuild-drops-snapshot.md)
+- [Operations before a late replay (J15)](0.4-J15-late-replay.md)
+- [Snapshots changed after `accept-salvage` (snapshots-11, J3, A18, A2)](0.4-snapshots-11-acceptance-changes-snapshot.md)
+- [Snapshots could read wrong blocks after an incomplete rebuild](0.4-A3-J9-J17-snapshots-after-an-incomplete-rebuild.md)
+- [Submitted writes exhausted the memory of the library's process (connectors-16)](0.4-connectors-16-library-copies-exhaust-memory.md)
+- [The export of a shared volume had a state that never existed (backup-20, A8)](0.4-backup-20-shared-export.md)
+- [The fence of a failback stopped its pulls, and then its application (backup-6, archive-5)](0.4-backup-6-fence-stops-failback.md)
+- [The flash devices of retired servers kept the map unconfirmed (procedures-6, field-1)](0.4-procedures-6-retired-flash-blocks-map.md)
+- [The import of a truncated pipe exited 0 (A4, backup-17)](0.4-backup-17-truncated-pipe.md)
+- [The rebuild of the map exceeded etcd's request size (review-4)](0.4-review-4-rebuild-exceeds-a-transaction.md)
+- [The release of a mistyped hold reported success (archive-12)](0.4-archive-12-release-of-absent-hold.md)
+- [Three regressions of the fixes for missed snapshots](0.4-fixes2-1-2-3-regressions-of-unknown-limits.md)
+- [Two backup directories took each other's hold (archive-11)](0.4-archive-11-shared-hold.md)
+- [Two doubtful cases were served instead of awaited (A5, J26, A6), and J13](0.4-A5-A6-old-value-instead-of-a-wait.md)
+- [Volume records exceeded one message, so servers never started (snapshots-3, review-3, tenants-2)](0.4-snapshots-3-records-exceed-a-message.md)
+- [Writes that a rebuild had taken in were freed](0.4-procedures-1-2-merged-writes-are-freed.md)
+- [`--lock 6M` locked for six minutes (archive-9)](0.4-archive-9-months-as-minutes.md)
+- [accept-salvage gave up the write logs of the other members (followup-2)](0.4-followup-2-acceptance-ignores-logs-of-peers.md)
+- [qemu-img crashed on a long chain of backups (backup-9)](0.4-backup-9-long-chain.md)
+
 ## Replication and synchronization
 
 - [A cached base undid zeros after an accepted loss](client-8-cached-base-after-loss.md)
