@@ -28,11 +28,11 @@ DiskSlot* find_slot_of_lost_short_set(Testbed& testbed, ExtentId extent) {
   return nullptr;
 }
 
-std::vector<DiskList> list_short_sets(const Testbed& testbed) {
-  std::vector<DiskList> short_sets;
+std::vector<std::pair<ExtentId, DiskList>> list_short_sets(const Testbed& testbed) {
+  std::vector<std::pair<ExtentId, DiskList>> short_sets;
   for (const ExtentId extent : testbed.map.get_moving_extents()) {
     for (const DiskList& disks : testbed.map.find_entry(extent)->get_saving_sets()) {
-      if (disks.size() < kReplicaCount) short_sets.push_back(disks);
+      if (disks.size() < kReplicaCount) short_sets.emplace_back(extent, disks);
     }
   }
   return short_sets;
@@ -86,16 +86,19 @@ Task<void> resolve_unconfirmed_short_sets(Testbed& testbed, ControllerClient& co
       return check.code == "salvaged_disk" && check.message.starts_with(fmt::format("{} ", disk));
     });
   };
-  for (const DiskList& disks : list_short_sets(testbed)) {
+  DiskId accepted_disk = DiskId::none;
+  for (const auto& [extent, disks] : list_short_sets(testbed)) {
     if (!std::ranges::all_of(disks, is_unconfirmed)) continue;
-    log_message(LogLevel::debug, "operator: accepting the blocks of {}", disks.front());
-    testbed.snapshots.permit_losses();
-    RpcClient& server = connections.get_client(testbed.map.find_disk(disks.front())->address);
-    std::ignore = co_await run_with_timeout(
-        kAcceptanceTimeout,
-        server.call(AcceptSalvageRequest{.header = {disks.front()}, .is_forced = true}));
-    co_return;
+    if (accepted_disk == DiskId::none) accepted_disk = disks.front();
+    // The loss is committed before the response, and also by a request that times out.
+    if (contains_disk(disks, accepted_disk)) testbed.snapshots.permit_loss(extent);
   }
+  if (accepted_disk == DiskId::none) co_return;
+  log_message(LogLevel::debug, "operator: accepting the blocks of {}", accepted_disk);
+  RpcClient& server = connections.get_client(testbed.map.find_disk(accepted_disk)->address);
+  std::ignore = co_await run_with_timeout(
+      kAcceptanceTimeout,
+      server.call(AcceptSalvageRequest{.header = {accepted_disk}, .is_forced = true}));
 }
 
 }  // namespace evac::simulation

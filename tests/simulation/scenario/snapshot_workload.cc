@@ -46,7 +46,12 @@ void SnapshotWorkload::observe_commit() {
       snapshot.is_refused = false;
       log_message(LogLevel::debug, "{} is ready: limit={}", record->name, record->limit);
     }
-    if (permits_losses_ && snapshot.is_expected() && volume->layers.has_loss(snapshot.limit)) {
+    const auto is_permitted = [&](const ExtentLoss& loss) {
+      return permitted_losses_.contains({volume->id, loss.extent_index});
+    };
+    const std::vector<ExtentLoss>& losses = volume->layers.losses;
+    if (snapshot.is_expected() && volume->layers.has_loss(snapshot.limit) && !losses.empty() &&
+        std::ranges::all_of(losses, is_permitted)) {
       snapshot.is_deleted = true;
       monitor_.remove_snapshot(volume->id, snapshot.limit);
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/snapshot_messages.h"
 #include "simulation/scenario/workload.h"
 
@@ -25,8 +27,8 @@ class SnapshotWorkload {
   /// The program of a client machine: random reads, also of snapshots that have been deleted.
   Task<void> run_reader(Network& network);
   void record_fault_end() { ++ended_fault_count_; }
-  /// From now on, a snapshot that the map marks as damaged is deleted instead of verified.
-  void permit_losses() { permits_losses_ = true; }
+  /// A snapshot that the map marks as damaged in only such extents is deleted instead of verified.
+  void permit_loss(ExtentId extent) { permitted_losses_.insert(extent); }
   void observe_commit();
 
   /// Repeats the requests whose outcome is unknown, and replaces the oldest snapshot with a new
@@ -89,7 +91,7 @@ class SnapshotWorkload {
   std::vector<std::string> controllers_;
   std::deque<Snapshot> snapshots_;
   uint64_t ended_fault_count_ = 0;
-  bool permits_losses_ = false;
+  std::set<ExtentId> permitted_losses_;
 };
 
 }  // namespace evac::simulation
