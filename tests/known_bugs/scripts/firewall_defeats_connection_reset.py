@@ -9,7 +9,7 @@ import signal
 import subprocess
 import time
 
-from fault_cluster import IS_CONTROL, Cluster, run_case
+from fault_cluster import IS_CONTROL, Cluster, run_case, wait_until
 
 FIREWALL = (
     "table inet host { chain input { type filter hook input priority 0; ct state invalid drop; }; }"
@@ -18,6 +18,11 @@ FIREWALL = (
 
 def run_shell(command):
     subprocess.run(command, shell=True, check=True)
+
+
+def has_unread_bytes():
+    sockets = subprocess.check_output(["ss", "-Htn", "dst", "10.9.0.2"], text=True)
+    return any(line.split()[1] != "0" for line in sockets.splitlines())
 
 
 def cut_power(cluster):
@@ -64,6 +69,8 @@ def check_read():
             cluster.signal_process("gateway-0", signal.SIGSTOP)
             print("read 0 512", file=qemu.stdin, flush=True)
             time.sleep(2)
+            # Only a socket with unread bytes disappears at once when its process is killed.
+            assert wait_until(has_unread_bytes, 30), "the gateway has no unread request"
             cut_power(cluster)
             cluster.start_process("gateway-0")
             output = qemu.communicate("quit\n", 60)[0]
