@@ -125,11 +125,13 @@ class LocalCluster(Cluster):
 
     def _inspect_processes(self) -> None:
         """Opens a handle for each running process and records unexpected exits."""
+        # Another thread can start a process after the listing.
+        stopped_names = set(self.stopped_names)
         for process in self.list_processes():
             if process["pid"] is not None:
                 with contextlib.suppress(ProcessLookupError):
                     self._open_handle(process["pid"])
-            elif process["name"] not in self.stopped_names:
+            elif process["name"] not in stopped_names | self.stopped_names:
                 self._problems.add(f"process {process['name']} exited unexpectedly")
 
     # Teardown
