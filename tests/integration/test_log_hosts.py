@@ -143,6 +143,56 @@ def test_stop_before_the_replay_is_reported_as_unclean(start_cluster):
             if "a disk still needs the write log" in text] == ["storage-0"]
 
 
+def test_stop_after_the_removal_of_a_dead_disk_is_clean(start_cluster):
+    cluster = start_cluster(**ONE_DISK_OPTIONS | {"disks_per_server": 2})
+    disk = next(row for row in cluster.list_disks() if row["server"] == "storage-0")
+    cluster.kill_processes("storage-0")
+    detach_device(disk)
+    cluster.start_process("storage-0")
+    cluster.run("disk", "wait", disk["id"])
+    cluster.run("disk", "remove", disk["id"])
+    cluster.kill_processes("storage-0", signal_number=signal.SIGTERM)
+    assert not any("a disk still needs the write log" in text
+                   for text in cluster.read_logs().values())
+
+
+def test_flash_devices_that_were_absent_at_a_rebuild_are_opened_when_they_return(start_cluster):
+    cluster = start_cluster(**ONE_DISK_OPTIONS)
+    devices = list_flash_devices(cluster)
+    contents = create_logged_volume(cluster)
+    etcd_names = cluster.list_process_names("etcd")
+    names = [*etcd_names, *cluster.list_process_names("controller"), "gateway-0"]
+    cluster.kill_processes(*cluster.list_process_names("storage"), *names)
+    for device in devices:
+        detach_device(device)
+    for name in etcd_names:
+        empty_data_directory(cluster, name)
+    with ThreadPoolExecutor(len(names) + 1) as executor:
+        starts = [executor.submit(cluster.start_process, name) for name in names]
+        starts.append(executor.submit(start_servers, cluster))
+        wait_until(lambda: "map_lost" in cluster.run("status", "--json",
+                                                     expected_status=None).stdout,
+                   "the check map_lost")
+        cluster.run("map", "reconcile", "--allow-incomplete", expected_status=1)
+        for start in starts:
+            start.result()
+    wait_until(lambda: list_check_codes(cluster).count("missing_write_log") == len(devices),
+               "the check missing_write_log for every server")
+    for device in devices:
+        attach_device(device)
+    wait_until(lambda: "missing_write_log" not in list_check_codes(cluster),
+               "the end of the check missing_write_log")
+
+    def recover_disks():
+        for disk_id in cluster.list_disk_ids():
+            cluster.run("disk", "accept-salvage", disk_id, expected_status=None)
+        cluster.run("map", "reconcile", "--timeout", "20s", expected_status=None)
+        return cluster.get_status()["health"] == "ok"
+
+    wait_until(recover_disks, "health=ok")
+    assert_contents(cluster.connect("volume"), contents)
+
+
 @pytest.mark.parametrize("is_map_lost", [False, True], ids=["restart", "map-loss"])
 def test_map_does_not_wait_for_flash_devices_of_retired_servers(start_cluster, is_map_lost):
     cluster = start_cluster(servers=6, disks_per_server=1, gateways=1, flash_size="64MiB")

@@ -68,9 +68,16 @@ Result<std::unique_ptr<RevocationFollower>> follow_revocations(
 [[noreturn]] void run_shard(Network& network, ServerContext& context, const StorageConfig& config,
                             uint32_t shard_index) {
   EventLoop loop;
-  const Error error =
-      loop.run(run_storage_shard(network, context, config.get_shard_options(shard_index)));
-  exit_with_error(error.message);
+  const ShardOptions options = config.get_shard_options(shard_index);
+  const auto run_tasks = [&]() -> Task<Error> {
+    TaskScope tasks;
+    if (shard_index == 0) {
+      tasks.spawn(
+          release_removed_disks(*context.write_log, network, options.controllers, options.server));
+    }
+    co_return co_await run_storage_shard(network, context, options);
+  };
+  exit_with_error(loop.run(run_tasks()).message);
 }
 
 Error run_role(const TransportSecurity& security, const std::string& name, StorageConfig config) {

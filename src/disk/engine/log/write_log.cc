@@ -42,11 +42,12 @@ Result<void> WriteLog::check_disks_unbound() const {
   if (!are_disks_known_) {
     return make_error(ErrorCode::conflict, "no disk has opened, for lack of a controller");
   }
+  // Callers recognize a closed disk by the code `unavailable`, so this check is the first one.
+  for (const auto& [disk, can_be_bound] : closed_disks_) {
+    if (can_be_bound) return make_error(ErrorCode::unavailable, "disk_uuid={} is not open", disk);
+  }
   for (const auto& [disk, streams] : streams_) {
     if (!streams.empty()) return make_error(ErrorCode::conflict, "disk_uuid={} is bound", disk);
-  }
-  for (const auto& [disk, can_be_bound] : closed_disks_) {
-    if (can_be_bound) return make_error(ErrorCode::conflict, "disk_uuid={} is not open", disk);
   }
   return {};
 }
