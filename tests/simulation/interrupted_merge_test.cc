@@ -99,7 +99,9 @@ TEST_F(InterruptedMergeTest, FloorOfTheOutdatedCopiesCausesNoSecondHistory) {
     EVAC_CO_TRY(co_await rebuild_from_outdated_servers());
     // A replica with a trim record sends this request by itself.
     const Epoch epoch = load_map().find_entry(extent_)->epoch;
-    EXPECT_FALSE(co_await call_controller(RaiseFenceRequest{extent_, epoch, {}, {1, 1}}));
+    const auto response = co_await call_controller(RaiseFenceRequest{extent_, epoch, {}, {1, 1}});
+    EXPECT_THAT(response ? "" : response.error().message,
+                testing::HasSubstr("unreconciled disks can hold writes"));
     co_return co_await expect_later_writes(holders_);
   });
 }
