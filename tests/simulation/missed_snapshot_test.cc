@@ -71,6 +71,33 @@ TEST_F(MissedSnapshotTest, LockedSnapshotReturnsAfterAnOverwrite) {
   });
 }
 
+/// A snapshot needs a settled volume, so the rebuild must leave no extent unconfirmed.
+TEST_F(MissedSnapshotTest, LockedSnapshotReturnsAfterAnOverwriteAndASnapshotOfTheSameName) {
+  run_operator([&]() -> Task<Result<void>> {
+    id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    EVAC_CO_TRY(co_await take_snapshot("scans", "known"));
+    EVAC_CO_TRY(co_await fill_and_release(2, 1));
+    const std::vector<Machine*> members = list_members({id_, 0});
+    members[0]->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await take_snapshot("scans", "missed", {.lock_duration = 1h}));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({members[1], members[2]})));
+    co_await start_servers({members[1], members[2]});
+    EVAC_CO_TRY(co_await fill_and_release(3, 1));
+    EXPECT_THAT(list_snapshot_names("scans"), ElementsAre("known"));
+    // The returned members keep their record until the reconciliation.
+    const auto creation = co_await take_snapshot("scans", "missed");
+    EXPECT_THAT(creation ? "" : creation.error().message, testing::HasSubstr("cannot store it"));
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_THAT(list_snapshot_names("scans"), ElementsAre("known", "missed-2", "missed"));
+    EVAC_CO_TRY(co_await expect_value("scans/known", 1, 1));
+    EVAC_CO_TRY(co_await expect_value("scans/missed-2", 2, 1));
+    EVAC_CO_TRY(co_await expect_value("scans/missed", 3, 1));
+    EXPECT_FALSE(
+        co_await call_controller(DeleteSnapshotsRequest{refer_to_snapshot("scans", "missed-2")}));
+    co_return {};
+  });
+}
+
 TEST_F(MissedSnapshotTest, OverwrittenVersionsAreFreedOnceNoSnapshotCanReturn) {
   run_operator([&]() -> Task<Result<void>> {
     id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
