@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "disk/engine/block_index.h"
 
 namespace evac::store::layer_index_test {
