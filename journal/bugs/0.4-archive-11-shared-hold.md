@@ -6,9 +6,8 @@
 
 **Cause.** Both holds had the certificate's name.
 
-**Fix.** A certificate may also use `NAME:SUFFIX`, and each directory has a suffix. No certificate's name has a colon. The limit of two holds stays, so that a
+**Attempt.** A certificate may also use `NAME:SUFFIX`, and each directory has a suffix. No certificate's name has a colon. The limit of two holds stays, so that a
 stolen certificate keeps no more space: with two directories, a running backup holds only its base. A third directory gets no hold, and its backups say so.
 
-**Test.** `test_reader_certificate_keeps_the_bases_of_two_directories`.
-
-**Cost.** Controllers of 0.4 refuse the suffix, so the backup after one during the upgrade can be a full one.
+**Undone, so the bug is open.** An independent tester (a model) showed three new bugs. The two bases used both holds, so a snapshot expired under its own backup, a mirror with the same certificate
+stopped for good, and the command of 0.4 could no longer back up. The next attempt needs two holds for each name, and a bound on the names of a certificate.

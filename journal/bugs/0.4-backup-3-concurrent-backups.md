@@ -18,3 +18,7 @@ never continued, and the hold ends on the base of the next backup.
 
 **Options.** A `flock` on the directory itself needs no file, but NFS does not share it between hosts. Always refusing would break jobs that back up several
 volumes in parallel, and always waiting would pile up scheduled jobs behind a hung one. So the lock file names its volume.
+
+**Found by a tester of this fix (a model).** A snapshot could expire while its backup waited for the lock. The command now holds it first
+(`test_backup_holds_its_snapshot_while_it_waits_for_the_directory`). Still open: two clusters that back up volumes of one name to one directory end each other's chains, so each
+backup is a full one. The manifest needs the volume's UUID.

@@ -20,8 +20,8 @@ class CachedVolume {
         blocks_(context, record_.id, VolumeLayout(cluster, record_)),
         limiter_(context.controllers.get_connections().size(),
                  [&context, id = record_.id](
-                     size_t index, ShareLimitsRequest request) -> Task<Result<LimitFractions>> {
-                   request.volume = id;
+                     size_t index, LimitFractions demand) -> Task<Result<LimitFractions>> {
+                   const ShareLimitsRequest request{id, demand};
                    co_return co_await context.controllers.get_connections()[index]->call(request);
                  }) {
     limiter_.set_limits(record_.settings.limits);

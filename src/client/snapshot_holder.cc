@@ -16,11 +16,8 @@ Task<Result<void>> SnapshotHolder::hold_only(Uuid snapshot, Uuid base) {
   for (const Uuid held : auto(held_snapshots_)) {
     if (held != snapshot && held != base) EVAC_CO_TRY(co_await change_hold(held, true));
   }
-  if (held_snapshots_.contains(snapshot)) co_return {};
-  const Result<void> result = co_await change_hold(snapshot, false);
-  const bool keeps_base =
-      !result && result.error().code == ErrorCode::permission_denied && !held_snapshots_.empty();
-  co_return keeps_base ? Result<void>() : result;
+  if (!held_snapshots_.contains(snapshot)) EVAC_CO_TRY(co_await change_hold(snapshot, false));
+  co_return {};
 }
 
 Task<Result<void>> SnapshotHolder::release_all() {

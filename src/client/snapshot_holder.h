@@ -14,8 +14,7 @@ class SnapshotHolder {
   SnapshotHolder(ControllerClient& controllers, const VolumeRecord& volume, std::string hold);
 
   /// Moves the hold to `snapshot`. `base` keeps it if it has it, and all others lose it first, so
-  /// at most two have it at any time. If another series has the certificate's second hold, only
-  /// `base` has it.
+  /// at most two have it at any time.
   Task<Result<void>> hold_only(Uuid snapshot, Uuid base);
   Task<Result<void>> release_all();
 

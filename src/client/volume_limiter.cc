@@ -50,8 +50,7 @@ void VolumeLimiter::set_limits(const VolumeLimits& limits) {
   }
 }
 
-Task<void> VolumeLimiter::admit_request(uint64_t byte_count, bool is_background) {
-  has_foreground_request_ |= !is_background;
+Task<void> VolumeLimiter::admit_request(uint64_t byte_count) {
   const Semaphore::Permit permit = co_await queue_.acquire();
   while (true) {
     refill_buckets();
@@ -61,7 +60,6 @@ Task<void> VolumeLimiter::admit_request(uint64_t byte_count, bool is_background)
   }
   requests_.take_tokens(1);
   bytes_.take_tokens(byte_count);
-  has_foreground_request_ |= !is_background;
   if (has_limit() && reporter_.is_empty()) reporter_.spawn(report_demands());
 }
 
@@ -71,11 +69,9 @@ Task<void> VolumeLimiter::report_demands() {
   for (bool is_idle = false;;) {
     const TimePoint start_time = get_now();
     LimitFractions lowest_share{1, 1};
-    const ShareLimitsRequest request{
-        .demand = demand, .is_background = !std::exchange(has_foreground_request_, false)};
     TaskScope queries;
     for (size_t index = 0; index < controller_count_; ++index) {
-      queries.spawn(update_share(index, request, lowest_share));
+      queries.spawn(update_share(index, demand, lowest_share));
     }
     co_await sleep_for(kDemandReportInterval);
     refill_buckets();
@@ -86,9 +82,9 @@ Task<void> VolumeLimiter::report_demands() {
   }
 }
 
-Task<void> VolumeLimiter::update_share(size_t controller_index, ShareLimitsRequest request,
+Task<void> VolumeLimiter::update_share(size_t controller_index, LimitFractions demand,
                                        LimitFractions& lowest_share) {
-  const Result<LimitFractions> share = co_await query_share_(controller_index, request);
+  const Result<LimitFractions> share = co_await query_share_(controller_index, demand);
   if (!share) co_return;
   refill_buckets();
   requests_.share = lowest_share.requests =

@@ -13,8 +13,8 @@ namespace evac {
 /// within its share of the volume's limits. Without controllers, it keeps its latest share.
 class VolumeLimiter {
  public:
-  /// Sends a request, to which it adds the volume, to the controller with an index.
-  using ShareQuery = std::function<Task<Result<LimitFractions>>(size_t, ShareLimitsRequest)>;
+  /// Sends a demand to the controller with an index, and returns the share.
+  using ShareQuery = std::function<Task<Result<LimitFractions>>(size_t, LimitFractions)>;
 
   /// After an idle time, the allowance of this long can be used at once.
   static constexpr Duration kBurstTime = 100ms;
@@ -26,7 +26,7 @@ class VolumeLimiter {
   void set_limits(const VolumeLimits& limits);
   bool has_limit() const { return requests_.limit > 0 || bytes_.limit > 0; }
   /// A request of any size starts once the earlier ones have been paid for.
-  Task<void> admit_request(uint64_t byte_count, bool is_background = false);
+  Task<void> admit_request(uint64_t byte_count);
 
  private:
   struct TokenBucket {
@@ -50,7 +50,7 @@ class VolumeLimiter {
   void refill_buckets();
   Task<void> report_demands();
   /// Applies the response, unless another controller has granted less for the same demand.
-  Task<void> update_share(size_t controller_index, ShareLimitsRequest request,
+  Task<void> update_share(size_t controller_index, LimitFractions demand,
                           LimitFractions& lowest_share);
 
   size_t controller_count_;
@@ -58,8 +58,6 @@ class VolumeLimiter {
   TokenBucket requests_;
   TokenBucket bytes_;
   TimePoint refill_time_ = get_now();
-  /// In the present interval.
-  bool has_foreground_request_ = false;
   Semaphore queue_{1};
   Signal rate_changed_;
   TaskScope reporter_;

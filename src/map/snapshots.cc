@@ -13,7 +13,6 @@ namespace evac {
 namespace {
 
 constexpr size_t kMaximumHoldCount = 16;
-constexpr size_t kMaximumHoldSuffixLength = 16;
 
 SnapshotRecord* find_mutable_snapshot(VolumeRecord& volume, Uuid uuid) {
   const auto found = std::ranges::find(volume.snapshots.records, uuid, &SnapshotRecord::uuid);
@@ -237,14 +236,8 @@ void postpone_expiry(VolumeRecord& volume, Uuid uuid, RetentionTime expiry_time)
   }
 }
 
-std::string_view get_holder_name(std::string_view hold) { return hold.substr(0, hold.find(':')); }
-
 Result<void> hold_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold) {
-  const std::string_view holder = get_holder_name(hold);
-  EVAC_TRY(validate_name("hold", holder, kMaximumSnapshotNameLength));
-  if (holder != hold)
-    EVAC_TRY(
-        validate_name("hold suffix", hold.substr(holder.size() + 1), kMaximumHoldSuffixLength));
+  EVAC_TRY(validate_name("hold", hold, kMaximumSnapshotNameLength));
   const SnapshotRecord snapshot = EVAC_TRY(find_ready_snapshot(volume, uuid));
   if (std::ranges::count(snapshot.holds, hold) > 0) return {};
   if (snapshot.holds.size() >= kMaximumHoldCount) {

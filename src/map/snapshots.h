@@ -84,8 +84,6 @@ void remove_snapshots(VolumeRecord& volume, const std::vector<Layer>& limits);
 Result<void> lock_snapshot(VolumeRecord& volume, Uuid uuid, RetentionTime end_time);
 /// Has no effect if the snapshot does not exist, or expires after `expiry_time` or never.
 void postpone_expiry(VolumeRecord& volume, Uuid uuid, RetentionTime expiry_time);
-/// A hold has the form `HOLDER` or `HOLDER:SUFFIX`.
-std::string_view get_holder_name(std::string_view hold);
 Result<void> hold_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold);
 /// Has no effect if the snapshot or the hold does not exist.
 void release_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold);

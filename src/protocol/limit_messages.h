@@ -24,8 +24,6 @@ struct ShareLimitsRequest {
   VolumeId volume = VolumeId::none;
   /// What the sender has used in the last interval, or 1 if its share was too small.
   LimitFractions demand;
-  /// The sender has only read snapshots, so it gets what the others leave.
-  bool is_background = false;
 };
 
 }  // namespace evac

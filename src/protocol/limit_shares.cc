@@ -8,8 +8,9 @@
 namespace evac {
 namespace {
 
-double compute_fair_share(std::vector<double> other_demands, double remainder) {
+double compute_fair_share(std::vector<double> other_demands) {
   std::ranges::sort(other_demands);
+  double remainder = 1;
   auto client_count = static_cast<double>(other_demands.size() + 1);
   for (const double demand : other_demands) {
     if (demand >= remainder / client_count) break;
@@ -33,26 +34,17 @@ LimitFractions LimitShares::record_demand(uint64_t connection_number,
   }
   demands_[{request.volume, connection_number}] = {
       {clamp_demand(request.demand.requests), clamp_demand(request.demand.bytes)},
-      now + kDemandLifetime,
-      request.is_background};
-  const auto compute_share = [&](double LimitFractions::* fraction) {
-    std::vector<double> peer_demands;
-    double other_class_demand = 0;
-    for (auto other = demands_.lower_bound({request.volume, 0});
-         other != demands_.end() && other->first.first == request.volume; ++other) {
-      if (other->first.second == connection_number) continue;
-      if (other->second.is_background == request.is_background) {
-        peer_demands.push_back(other->second.fractions.*fraction);
-      } else {
-        other_class_demand += other->second.fractions.*fraction;
-      }
-    }
-    const double other_class_maximum =
-        request.is_background ? 1 - kBackgroundFraction : kBackgroundFraction;
-    return compute_fair_share(std::move(peer_demands),
-                              1 - std::min(other_class_demand, other_class_maximum));
-  };
-  return {compute_share(&LimitFractions::requests), compute_share(&LimitFractions::bytes)};
+      now + kDemandLifetime};
+  std::vector<double> request_demands;
+  std::vector<double> byte_demands;
+  for (auto other = demands_.lower_bound({request.volume, 0});
+       other != demands_.end() && other->first.first == request.volume; ++other) {
+    if (other->first.second == connection_number) continue;
+    request_demands.push_back(other->second.fractions.requests);
+    byte_demands.push_back(other->second.fractions.bytes);
+  }
+  return {compute_fair_share(std::move(request_demands)),
+          compute_fair_share(std::move(byte_demands))};
 }
 
 }  // namespace evac

@@ -6,13 +6,11 @@
 
 namespace evac {
 
-/// Divides the limits of each volume among its clients, by max-min fairness. Those in the
-/// background divide what the others leave, and at least kBackgroundFraction.
+/// Divides the limits of each volume among its clients, by max-min fairness.
 class LimitShares {
  public:
   /// A client that has sent no demand for this long needs no share.
   static constexpr Duration kDemandLifetime = 4 * kDemandReportInterval;
-  static constexpr double kBackgroundFraction = 0.1;
 
   /// Returns the share that `connection_number` would get if its demand were unlimited.
   LimitFractions record_demand(uint64_t connection_number, const ShareLimitsRequest& request);
@@ -21,7 +19,6 @@ class LimitShares {
   struct Demand {
     LimitFractions fractions;
     TimePoint expiry_time;
-    bool is_background = false;
   };
 
   /// By volume and connection.

@@ -211,8 +211,7 @@ def test_reader_certificate_backs_up_with_two_holds_of_its_own_name(start_cluste
     reader.run("snapshot", "hold", "scans/s0", "vault")
     assert "already holds 2" in get_error(reader, "snapshot", "hold", "scans/s1", "vault")
     reader.run("snapshot", "release", "scans/s0", "vault")
-    assert [[hold.split(":")[0] for hold in row["holds"]]
-            for row in reader.run_json("snapshot", "list")] == [[], [], ["vault"]]
+    assert [row["holds"] for row in reader.run_json("snapshot", "list")] == [[], [], ["vault"]]
 
 
 def test_revert_keeps_its_expired_snapshot_until_it_is_complete(cluster):

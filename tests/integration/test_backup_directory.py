@@ -1,9 +1,10 @@
 """The lock of a backup directory, the choice of a base, and the hold that keeps it."""
 
+import fcntl
 import subprocess
 from pathlib import Path
 
-from harness.cluster import MIB, Cluster
+from harness.cluster import MIB
 from harness.polling import wait_until
 from harness.programs import COMMAND_TIMEOUT
 from snapshot_data import get_error
@@ -70,21 +71,17 @@ def test_volume_that_has_needed_larger_extents_is_restored(module_cluster, tmp_p
     assert cluster.connect("copy").pread(MIB, 0) == b"a" * MIB
 
 
-def test_reader_certificate_keeps_the_bases_of_two_directories(start_cluster, tmp_path):
-    cluster = start_cluster(tls=True)
-    create_history(cluster, "scans")
-    cluster.run("certificates", "issue", "reader", "vault", "--volume", "scans")
-    reader = Cluster(cluster.directory / "certificates" / "vault")
-    # The hold of release 0.4
-    reader.run("snapshot", "hold", "scans/s0", "vault")
-    for name, directory, hold_counts in (("s0", "daily", [1, 0, 0]), ("s0", "weekly", [2, 0, 0]),
-                                         ("s1", "daily", [1, 1, 0]), ("s2", "daily", [1, 0, 1]),
-                                         ("s2", "weekly", [0, 0, 2])):
-        back_up(reader, f"scans/{name}", tmp_path / directory)
-        assert count_holds(cluster, "scans") == hold_counts
-    third = reader.run("backup", "create", "scans/s1", "--directory", tmp_path / "monthly")
-    assert "already holds 2" in third.stderr
-    assert "only the hold" in get_error(reader, "snapshot", "hold", "scans/s0", "other:vault")
+def test_backup_holds_its_snapshot_while_it_waits_for_the_directory(module_cluster, tmp_path):
+    create_history(module_cluster, "waiting")
+    command = module_cluster.make_command("backup", "create", "waiting/s0", "--directory", tmp_path)
+    with (tmp_path / "evac-backup.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        backup = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        assert "Waiting for the backup" in backup.stderr.readline()
+        hold_counts = count_holds(module_cluster, "waiting")
+    backup.communicate(timeout=COMMAND_TIMEOUT)
+    assert backup.returncode == 0
+    assert hold_counts == count_holds(module_cluster, "waiting") == [1, 0, 0]
 
 
 def test_release_of_an_absent_hold_fails(module_cluster):

@@ -20,9 +20,9 @@ std::string get_required_hold(const RpcPeer& peer) {
 }
 
 Result<void> check_hold_count(const VolumeRecord& volume, const std::string& hold) {
-  size_t hold_count = 0;
-  for (const SnapshotRecord& snapshot : volume.snapshots.records)
-    hold_count += std::ranges::count(snapshot.holds, hold, get_holder_name);
+  const size_t hold_count = std::ranges::count_if(
+      volume.snapshots.records,
+      [&](const SnapshotRecord& snapshot) { return std::ranges::count(snapshot.holds, hold) > 0; });
   if (hold_count <= kRestrictedHoldsPerVolume) return {};
   return make_error(ErrorCode::permission_denied,
                     "permission denied: the certificate of name={} already holds {} snapshots of "
@@ -128,10 +128,10 @@ Task<Result<EmptyResponse>> SnapshotService::lock_snapshots(const LockSnapshotsR
 Task<Result<EmptyResponse>> SnapshotService::hold_snapshots(const HoldSnapshotsRequest& request,
                                                             const RpcServer::Peer& peer) {
   const std::string required_hold = get_required_hold(*peer);
-  if (!required_hold.empty() && get_holder_name(request.hold) != required_hold) {
+  if (!required_hold.empty() && request.hold != required_hold) {
     co_return make_error(ErrorCode::permission_denied,
                          "permission denied: the certificate of name={0} can use only the hold "
-                         "'{0}', or '{0}:SUFFIX'",
+                         "'{0}'",
                          required_hold);
   }
   co_return co_await edit_snapshots(
@@ -141,7 +141,7 @@ Task<Result<EmptyResponse>> SnapshotService::hold_snapshots(const HoldSnapshotsR
           return {};
         }
         EVAC_TRY(hold_snapshot(volume, uuid, request.hold));
-        return required_hold.empty() ? Result<void>() : check_hold_count(volume, required_hold);
+        return required_hold.empty() ? Result<void>() : check_hold_count(volume, request.hold);
       });
 }
 

@@ -35,27 +35,25 @@ Task<std::optional<BackupManifest>> find_intact_backup(std::filesystem::path pat
   co_return verification.errors.empty() ? std::optional(chain->front().manifest) : std::nullopt;
 }
 
-/// Release 0.4 has named the holds of all directories like the certificate.
-Task<Result<void>> release_former_holds(VolumeClient& client, const FoundSnapshot& found,
-                                        const BackupDirectory& directory) {
-  for (const SnapshotRecord& snapshot : found.volume.snapshots.records) {
-    if (std::error_code absence;
-        std::ranges::count(snapshot.holds, found.required_hold) > 0 &&
-        std::filesystem::exists(directory.get_backup_path(snapshot.uuid), absence)) {
-      const HoldSnapshotsRequest request{
-          {{found.volume.id, snapshot.uuid}}, found.required_hold, true};
-      EVAC_CO_TRY(co_await client.get_controllers().call(request));
-    }
-  }
-  co_return {};
+/// Each directory has its own chain, and so its own hold, unless the certificate dictates the name.
+std::string make_hold_name(const FoundSnapshot& found, const std::string& directory) {
+  if (!found.required_hold.empty()) return found.required_hold;
+  std::error_code absence;
+  return fmt::format(
+      "backup-{:08x}",
+      compute_crc32c(to_bytes(std::filesystem::canonical(directory, absence).string())));
 }
 
 Result<void> create_backup(Invocation& invocation, ClusterSession& session,
                            const BackupOptions& options) {
   // A wrong name creates no directory.
-  const Uuid uuid = EVAC_TRY(fetch_snapshot(session, options.source)).snapshot.uuid;
+  const FoundSnapshot requested = EVAC_TRY(fetch_snapshot(session, options.source));
+  const Uuid uuid = requested.snapshot.uuid;
   const std::unique_ptr<BackupDirectory> directory =
       EVAC_TRY(BackupDirectory::lock_directory(options.directory, options.source.volume_name, [&] {
+        // The snapshot must not expire during the wait. A failure recurs after it.
+        std::ignore = session.call_controller(HoldSnapshotsRequest{
+            {{requested.volume.id, uuid}}, make_hold_name(requested, options.directory)});
         print_diagnostic("Waiting for the backup of another volume in {}\n", options.directory);
       }));
   // The former holder of the lock can have moved the hold.
@@ -64,10 +62,7 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
   const SnapshotRecord& snapshot = found.snapshot;
   const std::filesystem::path path =
       std::filesystem::path(options.directory) / make_backup_name(uuid);
-  // Each directory has its own chain, and so its own hold.
-  const std::string hold =
-      fmt::format("{}{:08x}", found.required_hold.empty() ? "backup-" : found.required_hold + ':',
-                  compute_crc32c(to_bytes(directory->get_path().string())));
+  const std::string hold = make_hold_name(found, options.directory);
   const std::vector<SnapshotRecord> snapshots = list_ready_snapshots(found.volume);
   const auto position = std::ranges::find(snapshots, uuid, &SnapshotRecord::uuid);
   const auto choose_base = [&](std::span<const SnapshotRecord> candidates) {
@@ -84,10 +79,7 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
   EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
     SnapshotHolder holder(client.get_controllers(), found.volume, hold);
     const Uuid held_base = later_uuid.value_or(base.uuid.value_or(uuid));
-    const Result<void> first_hold = co_await holder.hold_only(uuid, held_base);
-    // A backup without a hold is better than none. The end of the command reports it.
-    if (!first_hold && first_hold.error().code != ErrorCode::permission_denied)
-      co_return first_hold;
+    EVAC_CO_TRY(co_await holder.hold_only(uuid, held_base));
     const std::optional<BackupManifest> existing =
         options.is_full ? std::nullopt : co_await find_intact_backup(path);
     if (existing) {
@@ -111,7 +103,6 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
       print_diagnostic("evac: warning: {} is later, but belongs to the former chain\n",
                        directory->get_backup_path(*later_uuid).string());
     }
-    EVAC_CO_TRY(co_await release_former_holds(client, found, *directory));
     const Result<void> last_hold = co_await holder.hold_only(next_base, next_base);
     if (!last_hold) {
       print_diagnostic("evac: warning: the next backup can be a full one: {}\n",

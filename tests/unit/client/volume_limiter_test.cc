@@ -17,20 +17,19 @@ class VolumeLimiterTest : public testing::Test {
 
     VolumeLimiter limiter;
     double request_count = 0;
-    bool is_background = false;
     TaskScope load;
   };
 
   /// Adds a client with `depth` loops, each of which waits for `pause` after a request.
   Client& add_client(VolumeLimits limits, size_t depth, Duration pause = 100us,
                      uint64_t byte_count = 4 * kKiB) {
-    Client& client = clients_.emplace_back(
-        [this, number = clients_.size()](
-            size_t, ShareLimitsRequest request) -> Task<Result<LimitFractions>> {
+    Client& client =
+        clients_.emplace_back([this, number = clients_.size()](
+                                  size_t, LimitFractions demand) -> Task<Result<LimitFractions>> {
           co_await sleep_for(1ms);
           ++query_count_;
           if (is_controller_down_) co_return make_error(ErrorCode::unavailable, "no controller");
-          co_return shares_.record_demand(number, request);
+          co_return shares_.record_demand(number, {VolumeId{1}, demand});
         });
     client.limiter.set_limits(limits);
     for (size_t index = 0; index < depth; ++index)
@@ -40,7 +39,7 @@ class VolumeLimiterTest : public testing::Test {
 
   static Task<void> send_requests(Client& client, Duration pause, uint64_t byte_count) {
     while (true) {
-      co_await client.limiter.admit_request(byte_count, client.is_background);
+      co_await client.limiter.admit_request(byte_count);
       ++client.request_count;
       co_await sleep_for(pause);
     }
@@ -105,22 +104,6 @@ TEST_F(VolumeLimiterTest, BusyClientsDivideWhatALightOneLeaves) {
   is_controller_down_ = false;
   shallow.load.cancel_all();
   EXPECT_NEAR(measure_rate(), 1000, 50);
-}
-
-TEST_F(VolumeLimiterTest, ReaderOfASnapshotGetsWhatTheApplicationLeaves) {
-  const VolumeLimits limits{.iops = 1000};
-  Client& backup = add_client(limits, 32);
-  backup.is_background = true;
-  EXPECT_NEAR(measure_rate(), 1000, 50);
-  Client& application = add_client(limits, 7, 10ms);
-  runtime_.run_for(2s);
-  EXPECT_NEAR(measure_rate(), 1000, 10);
-  EXPECT_NEAR(application.request_count, 700, 1);
-
-  application.load.spawn(send_requests(application, 100us, 0));
-  runtime_.run_for(2s);
-  EXPECT_NEAR(measure_rate(), 1000, 10);
-  EXPECT_NEAR(backup.request_count, 100, 5);
 }
 
 }  // namespace
