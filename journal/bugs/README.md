@@ -16,6 +16,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A device that died during its scan counted as an empty ring (followup-3)](0.4-followup-3-dead-device-reads-as-empty-ring.md)
 - [A disk that could not store its replay never opened (writelog-1, writelog-4)](0.4-writelog-1-4-replay-keeps-disk-closed.md)
 - [A failed demotion left no writable site (archive-6, field-6)](0.4-archive-6-demotion-without-snapshot.md)
+- [A flash device that returned after a rebuild stayed offline (fixes2-5)](0.4-fixes2-5-flash-device-stays-offline-after-rebuild.md)
 - [A forced promotion of a group mixed two snapshots (backup-8)](0.4-backup-8-promotion-by-name.md)
 - [A full record space lost and damaged snapshots](0.4-snapshots-2-full-record-space-loses-snapshots.md)
 - [A full server aborted after its restart (review-2)](0.4-review-2-full-server-aborts-at-restart.md)
@@ -47,6 +48,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A server stopped looking for its missing flash device (writelog-6)](0.4-writelog-6-late-flash-is-never-found.md)
 - [A session report ended another tenant's writer, or exhausted a controller (tenants-3, tenants-4)](0.4-tenants-3-session-report-ends-other-writer.md)
 - [A snapshot returned blocks that were written after it (core2-1)](0.4-core2-1-snapshot-reads-later-data.md)
+- [A stop after the removal of a dead disk was reported as unclean (fixes2-4)](0.4-fixes2-4-stop-after-disk-removal-is-unclean.md)
 - [A stop left writes in the log, or looked clean although it was not (writelog-7, followup-5)](0.4-writelog-7-followup-5-unclean-stop.md)
 - [A third site kept data beyond the end of a smaller snapshot (backup-1)](0.4-backup-1-stale-tail.md)
 - [A version floor caused two histories](0.4-procedures-13-floor-causes-two-histories.md)

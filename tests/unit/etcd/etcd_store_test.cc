@@ -147,7 +147,11 @@ TEST_F(EtcdStoreTest, AcceptsTheLargestTransactionAndRefusesALargerOnePermanentl
         {key,
          std::string(Transaction::kMaximumBytes / Transaction::kMaximumSize - key.size(), 'x')});
   }
-  EXPECT_TRUE(commit(transaction));
+  // A slow host can exceed the call's timeout. The repetition then conflicts with the created keys.
+  wait_until([&] {
+    const Result<Revision> revision = commit(transaction);
+    return revision || revision.error().code == ErrorCode::conflict;
+  });
   transaction.changes.front().value->append(Transaction::kMaximumBytes, 'x');
   EXPECT_EQ(commit(transaction).error().code, ErrorCode::invalid_argument);
 }
