@@ -225,9 +225,6 @@ class Cluster:
         return ((status["last_snapshot"], status["state"]) == (snapshot, "idle")
                 and not self.run_json("volume", "show", status["name"]).get("partial"))
 
-    def wait_for_pull(self, name, snapshot):
-        wait_until(lambda: self.has_pulled(name, snapshot), f"the pull of {name}/{snapshot}")
-
 
 @contextlib.contextmanager
 def create_temporary_directory():
