@@ -35,6 +35,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A rack's loss stopped the controllers (overload-1, overload-2, overload-3)](0.4-overload-1-rack-loss-stops-controllers.md)
 - [A rebuild merged the copies of former members (procedures-3, procedures-4, J7, J8)](0.4-procedures-3-missing-entry-counts-as-membership.md)
 - [A rebuild took the writes of one history for outdated](0.4-J6-floor-of-other-history-erases-blocks.md)
+- [A refused or failed revert left an intact volume partial (snapshots-8, snapshots-9, snapshots-10)](0.4-snapshots-8-9-10-revert-stays-partial.md)
 - [A removal without --force gave up a write log (writelog-3, writelog-5)](0.4-writelog-3-5-removal-gives-up-log.md)
 - [A repeated backup exited 0 for a name that was not durable (followup-7)](0.4-followup-7-backup-not-durable.md)
 - [A restored image of etcd ended a lock](0.4-snapshots-13-restored-etcd-ends-lock.md)
