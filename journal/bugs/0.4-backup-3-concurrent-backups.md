@@ -22,3 +22,4 @@ volumes in parallel, and always waiting would pile up scheduled jobs behind a hu
 **Found by a tester of this fix (a model).** A snapshot could expire while its backup waited for the lock. The command now holds it first
 (`test_backup_holds_its_snapshot_while_it_waits_for_the_directory`). Still open: two clusters that back up volumes of one name to one directory end each other's chains, so each
 backup is a full one. The manifest needs the volume's UUID.
+A `reader` whose interrupted backup still has its second hold gets none for the wait, which is open too.
