@@ -1,10 +1,14 @@
 """What `evac key rotate` guarantees about the key files when it returns."""
 
+import contextlib
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 from data_directories import get_data_directory
+from harness.cluster import Cluster
 from harness.polling import wait_until
 from rpc_connection import encode_fields
+from tcp_relay import run_address_relay
 
 
 def has_key(cluster, name, key_id):
@@ -47,3 +51,18 @@ def test_controller_that_missed_a_rotation_creates_a_newer_key(start_cluster):
     key_id = rotation.result()["id"]
     states = {key["id"]: key["state"] for key in cluster.run_json("key", "list")}
     assert (states[previous_id], states[key_id]) == ("retired", "current")
+
+
+def test_slow_controllers_create_one_key(start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, racks=3, gateways=1)
+    with contextlib.ExitStack() as stack:
+        # The delay exceeds the 200 ms after which a request has been hedged to all controllers.
+        relays = [stack.enter_context(run_address_relay([process["address"]], response_delay=0.3))
+                  for process in cluster.list_processes("controller")]
+        addresses = ["{}:{}".format(*relay.listener.getsockname()) for relay in relays]
+        config_path = tmp_path / "client.toml"
+        config_path.write_text(f"controllers = {json.dumps(addresses)}\n")
+        key_id = Cluster(config_path, cluster.binary).run_json("key", "rotate")["id"]
+    rotated_keys = [key for key in cluster.run_json("key", "list") if key["generation"] > 0]
+    assert [(key["id"], key["generation"], key["state"]) for key in rotated_keys] == [
+        (key_id, 1, "current")]

@@ -39,6 +39,35 @@ Result<void> list_keys(Invocation& invocation, ClusterSession& session) {
   return {};
 }
 
+/// Returns the first controller that answers from a current map.
+Task<Result<RpcClient*>> choose_controller(std::vector<RpcClient*> controllers) {
+  const auto wait_for_listing = [](RpcClient* controller) -> Task<Result<RpcClient*>> {
+    while (!co_await controller->call(ListKeysRequest{})) co_await sleep_for(kKeyPollInterval);
+    co_return controller;
+  };
+  std::vector<Task<Result<RpcClient*>>> tasks;
+  tasks.reserve(controllers.size());
+  for (RpcClient* controller : controllers) tasks.push_back(wait_for_listing(controller));
+  co_return co_await run_with_timeout(kReplicationTimeout, wait_for_first(std::move(tasks)));
+}
+
+/// Each controller would create a key of its own, so the request is not hedged. After a failure of
+/// the controller, the next one gets a higher `request.generation`, which outranks a key of the
+/// former.
+Result<std::optional<Uuid>> request_key(ClusterSession& session, RotateKeyRequest& request) {
+  const std::vector<RpcClient*>& controllers = session.get_controllers().get_connections();
+  for (size_t attempt_count = 1;; ++attempt_count, ++request.generation) {
+    const RpcClient* controller = EVAC_TRY(session.get_loop().run(choose_controller(controllers)));
+    ControllerClient client(session.get_connections(), {controller->get_address()});
+    client.begin_invocation();
+    const auto response = session.get_loop().run(client.call(request));
+    if (response) return response->created_key_id;
+    if (attempt_count == controllers.size() || !(controller->is_down() || controller->is_late())) {
+      return std::unexpected(response.error());
+    }
+  }
+}
+
 /// Returns the id of a key that this call has created, once it is the current one.
 Result<Uuid> create_current_key(ClusterSession& session) {
   RotateKeyRequest request;
@@ -58,7 +87,7 @@ Result<Uuid> create_current_key(ClusterSession& session) {
     if (request.generation > 0 && !is_outranked) continue;
     for (const KeyDescription& key : listing.keys)
       request.generation = std::max(request.generation, key.generation + 1);
-    created_id = EVAC_TRY(session.call_controller(request)).created_key_id;
+    created_id = EVAC_TRY(request_key(session, request));
   }
   return make_error(ErrorCode::timeout,
                     "the new key is not used until three controllers or three storage servers have "
