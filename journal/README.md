@@ -86,6 +86,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [A new block is refused before any replica stores it](new-blocks-lease-space.md)
 - [Space in a rack outage, and rebalancing beside unsteady disks](rack-outages-and-making-room.md)
 - [Failure detection](failure-detection.md)
+- [Servers that stall keep their extents](tolerated-delay.md)
 - [Risk score: a small monotonic model with fixed guards](risk-score.md)
 
 ### Map and etcd

@@ -7,6 +7,8 @@ namespace {
 
 /// At the lowest threshold, the controllers have noticed a silent server by then.
 constexpr int kPersistenceFactor = 4;
+/// A server whose delays recur for this long is faulty, although it answers in between.
+constexpr Duration kRecurrenceTimeout = 10s;
 constexpr int kDistanceFactor = 4;
 /// Leaves time to replace the member within the bound of 1 s on a write's stall.
 constexpr Duration kMaximumThreshold = 800ms;
@@ -26,7 +28,14 @@ Duration get_member_delay(const DiskDirectory& directory, const ReplicaSet& memb
 
 }  // namespace
 
-Reachability assess_reachability(ClientContext& context, const ExtentEntry& entry, DiskId disk) {
+Duration get_tolerated_delay(ClientContext& context, DiskId disk) {
+  const RpcClient* connection = context.directory.find_connection(disk);
+  if (connection == nullptr) return {};
+  return context.connections.get_peers().get_tolerated_delay(connection->get_peer());
+}
+
+Reachability assess_reachability(ClientContext& context, const ExtentEntry& entry, DiskId disk,
+                                 Duration wait_time) {
   const RpcClient* connection = context.directory.find_connection(disk);
   if (connection == nullptr) return Reachability::unknown;
   if (!connection->is_late()) {
@@ -47,13 +56,17 @@ Reachability assess_reachability(ClientContext& context, const ExtentEntry& entr
       std::max(median_delay, get_member_delay(context.directory, entry.current, false)),
       kMaximumThreshold);
   const Duration delay = connection->get_delay();
-  if (delay <
-      std::min(peak_delay < kMinimumLateDelay ? distance_threshold : threshold, threshold_limit)) {
+  const Duration tolerated_delay = get_tolerated_delay(context, disk);
+  if (std::max(delay, wait_time) < tolerated_delay ||
+      delay < std::min(peak_delay < kMinimumLateDelay ? distance_threshold : threshold,
+                       threshold_limit)) {
     return Reachability::unknown;
   }
-  const Duration duration = std::max(delay, connection->get_peer().get_late_duration());
-  return duration >= kPersistenceFactor * threshold ? Reachability::persistently_unreachable
-                                                    : Reachability::unreachable;
+  const Duration persistence_time = kPersistenceFactor * std::max(threshold, tolerated_delay);
+  const bool is_recurring =
+      connection->get_peer().get_late_duration() >= std::max(persistence_time, kRecurrenceTimeout);
+  return delay >= persistence_time || is_recurring ? Reachability::persistently_unreachable
+                                                   : Reachability::unreachable;
 }
 
 }  // namespace evac

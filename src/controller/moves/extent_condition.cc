@@ -139,6 +139,21 @@ bool is_client_transition(const ExtentEntry& entry) {
          std::ranges::find_first_of(entry.evicted, entry.current) != entry.evicted.end();
 }
 
+/// True if the transition copies the whole extent only because a client misses a working member.
+bool is_leaving_working_member(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry) {
+  const auto is_evicted = [&](const FleetDisk& disk) {
+    return contains_disk(entry.evicted, disk.record.id);
+  };
+  const auto is_failing = [&](const FleetDisk& disk) {
+    return is_evicted(disk) &&
+           (!fleet.is_writable(disk) || disk.report.statistics.faults.write_errors > 0 ||
+            !has_free_space(fleet, disk.record.id, kBlockSize, SpaceClass::planned_move));
+  };
+  return count_disks(fleet, entry.current, is_evicted) > 0 &&
+         count_disks(fleet, entry.current, is_failing) == 0 &&
+         count_copies(fleet, extent, entry) == kReplicaCount;
+}
+
 /// True if no target of the transition is usable at present, and one may recover soon.
 bool awaits_target(const Fleet& fleet, const ExtentEntry& entry) {
   bool can_recover = false;
@@ -252,7 +267,14 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
         return !fleet.is_writable(disk) && !contains_disk(entry.evicted, disk.record.id);
       };
       if (count_disks(fleet, entry.current, is_undecided) > 0) return std::nullopt;
-      return Urgency{MoveKind::completion, kCompletionRank, IoPriority::repair};
+      // A pause of the evacuation would suspend a copy of its priority.
+      const bool can_share_with_drain = !settings.is_evacuation_paused &&
+                                        !awaits_sweep(state, extent.volume) &&
+                                        is_leaving_working_member(fleet, extent, entry);
+      return Urgency{MoveKind::completion, kCompletionRank,
+                     can_share_with_drain
+                         ? make_urgency(fleet, entry, kind.value_or(MoveKind::drain)).priority
+                         : IoPriority::repair};
     }
   }
   if (!kind || (is_planned(*kind) && settings.is_evacuation_paused)) return std::nullopt;

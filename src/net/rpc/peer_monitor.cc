@@ -10,30 +10,39 @@ namespace {
 constexpr Duration kMedianLifetime = 20ms;
 /// A delay is remembered for one to two periods.
 constexpr Duration kMemoryPeriod = 2s;
+/// Longer, because a false alarm costs more than a write that waits for kMaximumToleratedDelay.
+constexpr Duration kRoundTripMemoryPeriod = 30s;
+/// A ping meets only a part of a stall, and the next stall can be longer.
+constexpr int kToleranceFactor = 3;
 /// A pool sends about this many pings in kPingInterval at most; see journal/scale-out.md.
 constexpr int64_t kPingsPerInterval = 20;
 constexpr Duration kMaximumPingInterval = 250ms;
 
 }  // namespace
 
-void PeerMonitor::Peer::record_delay(Duration delay) {
-  const TimePoint now = get_now();
-  if (now - kMemoryPeriod >= period_start_) {
-    previous_peak_delay_ = get_peak_delay().value_or(Duration(0));
-    peak_delay_ = {};
+void PeakDelay::record_delay(Duration delay) {
+  if (const TimePoint now = get_now(); now - period_ >= period_start_) {
+    previous_peak_ = get_peak().value_or(Duration(0));
+    peak_ = {};
     period_start_ = now;
   }
-  peak_delay_ = std::max(peak_delay_, delay);
-  if (delay < kMinimumLateDelay) return;
-  if (now - kMemoryPeriod >= last_late_time_) first_late_time_ = now - delay;
-  last_late_time_ = now;
+  peak_ = std::max(peak_, delay);
 }
 
-std::optional<Duration> PeerMonitor::Peer::get_peak_delay() const {
+std::optional<Duration> PeakDelay::get_peak() const {
   const TimePoint now = get_now();
-  if (now - 2 * kMemoryPeriod >= period_start_) return std::nullopt;
-  return now - kMemoryPeriod >= period_start_ ? peak_delay_
-                                              : std::max(peak_delay_, previous_peak_delay_);
+  if (now - 2 * period_ >= period_start_) return std::nullopt;
+  return now - period_ >= period_start_ ? peak_ : std::max(peak_, previous_peak_);
+}
+
+PeerMonitor::Peer::Peer() : delays_(kMemoryPeriod), round_trips_(kRoundTripMemoryPeriod) {}
+
+void PeerMonitor::Peer::record_delay(Duration delay) {
+  delays_.record_delay(delay);
+  if (delay < kMaximumToleratedDelay) return;
+  const TimePoint now = get_now();
+  if (now - kMemoryPeriod >= last_late_time_) first_late_time_ = now - delay;
+  last_late_time_ = now;
 }
 
 Duration PeerMonitor::Peer::get_late_duration() const {
@@ -52,13 +61,29 @@ Duration PeerMonitor::get_ping_interval() const {
 }
 
 Duration PeerMonitor::get_median_delay() {
-  if (get_now() < expiry_time_) return median_delay_;
+  update_statistics();
+  return median_delay_;
+}
+
+Duration PeerMonitor::get_tolerated_delay(const Peer& peer) {
+  update_statistics();
+  return std::min(kToleranceFactor * std::max(peer.get_peak_round_trip(), shared_round_trip_),
+                  kMaximumToleratedDelay);
+}
+
+void PeerMonitor::update_statistics() {
+  if (get_now() < expiry_time_) return;
+  expiry_time_ = get_now() + kMedianLifetime;
   std::vector<Duration> delays;
+  Duration highest_round_trip{};
+  shared_round_trip_ = {};
   for (const auto& [name, peer] : peers_) {
     if (const std::optional<Duration> delay = peer.get_peak_delay()) delays.push_back(*delay);
+    const Duration round_trip = peer.get_peak_round_trip();
+    shared_round_trip_ = std::max(shared_round_trip_, std::min(round_trip, highest_round_trip));
+    highest_round_trip = std::max(highest_round_trip, round_trip);
   }
-  expiry_time_ = get_now() + kMedianLifetime;
-  return median_delay_ = find_median_delay(delays);
+  median_delay_ = find_median_delay(delays);
 }
 
 }  // namespace evac

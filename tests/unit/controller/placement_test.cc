@@ -110,6 +110,24 @@ TEST_F(PlacementTest, RepairAcceptsReserveThenFlaggedDiskThenSharedRackThenDrain
   EXPECT_EQ(choose_write_set(kRepair), entry.current);
 }
 
+TEST_F(PlacementTest, CopyFromAnEvictedMemberPrecedesDrainsOnlyIfThatMemberFails) {
+  add_disks(4);
+  entry = entry.start_transition(make_set(2, 3, 4), DiskId{1});
+  const auto get_priority = [&] { return classify_entry().value_or(Urgency()).priority; };
+  EXPECT_EQ(get_priority(), IoPriority::evacuation);
+
+  set_settings({.is_evacuation_paused = true});
+  EXPECT_EQ(get_priority(), IoPriority::repair);
+  set_settings({});
+
+  set_used_bytes(1, 87 * kMiB);
+  EXPECT_EQ(get_priority(), IoPriority::repair);
+  set_used_bytes(1, 0);
+
+  fleet.get_disk(DiskId{1}).report.statistics.faults.write_errors = 1;
+  EXPECT_EQ(get_priority(), IoPriority::repair);
+}
+
 TEST_F(PlacementTest, FullMembersAreNotAllReplacedInOneRack) {
   add_disks(3);
   for (const int server : {4, 5, 6}) add_disk(server, 4);
