@@ -32,6 +32,7 @@ class StallingServerTest : public ClientStallTest {
   std::vector<ExtentEntry> list_entries() const {
     std::vector<ExtentEntry> entries;
     const VolumeId id = map.get_volumes().begin()->first;
+    entries.reserve(map.get_extent_count(id));
     for (uint32_t index = 0; index < map.get_extent_count(id); ++index) {
       entries.push_back(*map.find_entry({id, index}));
     }
