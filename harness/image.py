@@ -24,7 +24,7 @@ WORKING_SET_STRIDE = 128
 # One block in this many is rewritten after the fill.
 REWRITE_STRIDE = 17
 # Of the capacity of each disk, if `Shape.is_full`.
-FULL_SHARE = 0.75
+FULL_SHARE = 0.71
 # A host that is still providing the memory of new servers can delay their heartbeats.
 START_SECONDS = 15
 # The defaults of `evac volume create`.
@@ -35,7 +35,7 @@ STRIPE_UNIT = MIB
 @dataclass(frozen=True)
 class Shape:
     disk_count: int
-    disk_gib: int
+    disk_gib: float
     extent_size: int
     base_port: int
     # None for 1/30 of the disks.
@@ -46,13 +46,24 @@ class Shape:
     flash_mib: int = 0
     # Fills every extent, instead of only those of the flagged disks.
     is_full: bool = False
+    # With a model of a hard disk, the fill uses the write log, and spills its rewrites.
+    fill_model: str = "none"
+    # Of each disk; None for the size that its data fills to half, or to FULL_SHARE.
+    capacity_gib: float | None = None
+
+    def get_volume_size(self) -> int:
+        return round(self.disk_gib * GIB)
+
+    def get_capacity_mib(self) -> int:
+        full_share = FULL_SHARE if self.is_full else 0.5
+        return round(1024 * (self.capacity_gib or self.disk_gib / full_share))
 
     def get_server_count(self) -> int:
         return self.disk_count // self.disks_per_server
 
     def get_extent_count(self) -> int:
         """Of each volume."""
-        return self.disk_gib * GIB // self.extent_size
+        return self.get_volume_size() // self.extent_size
 
     def get_stripe_width(self) -> int:
         """Is narrower than the default if the extents would not fill whole stripe groups."""
@@ -81,7 +92,7 @@ class Shape:
     def get_addressed_bytes(self) -> int:
         """Of all clients."""
         stride = 1 if self.is_full else WORKING_SET_STRIDE
-        return self.get_volume_count() * self.disk_gib * GIB // stride
+        return self.get_volume_count() * self.get_volume_size() // stride
 
     def get_volume_count(self) -> int:
         return self.disk_count // DISKS_PER_VOLUME
@@ -118,7 +129,7 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
     volume_count = shape.get_volume_count()
     for index in range(volume_count):
         cluster.run_json(
-            "volume", "create", f"bench-{index}", size=f"{shape.disk_gib}GiB",
+            "volume", "create", f"bench-{index}", size=f"{shape.get_volume_size() // MIB}MiB",
             stripe_width=shape.get_stripe_width(),
         )
     extent_counts = [disk["extent_count"] for disk in cluster.get_disks_by_id().values()]
@@ -170,22 +181,19 @@ def prepare_image(cluster: BenchCluster, shape: Shape, parent_directory: Path) -
         return image_directory
     shutil.rmtree(cluster.directory, ignore_errors=True)
     cluster.directory.mkdir(parents=True)
-    disk_mib = round(1024 * shape.disk_gib / (FULL_SHARE if shape.is_full else 0.5))
     flash_flags = {"flash_size": f"{shape.flash_mib}MiB"} if shape.flash_mib else {}
     with cluster.start_processes(
         servers=shape.get_server_count(), disks_per_server=shape.disks_per_server,
         threads=shape.thread_count, racks=min(shape.get_server_count(), RACK_COUNT),
-        # A hard disk would spill the rewrites of the fill, as in an overload. Without a model they
-        # go to their extents' zones, like those of an ordinary load.
-        disk_model="none", compact_disks=True, disk_size=f"{disk_mib}MiB",
+        disk_model=shape.fill_model, compact_disks=True, disk_size=f"{shape.get_capacity_mib()}MiB",
         extent_size=f"{shape.extent_size // 1024}KiB", grace_period="10m",
         base_port=shape.base_port, **flash_flags,
     ):
-        cluster.run_json("sim", "timing", "off")
         # Only the flagged disks are full, which rebalancing would correct during the baseline.
         cluster.run_json("settings", "set", rebalancing="off")
         time.sleep(START_SECONDS)
         fill_volumes(cluster, shape)
+        cluster.run_json("sim", "timing", "off")
     parent_directory.mkdir(parents=True, exist_ok=True)
     cluster.directory.rename(image_directory)
     return image_directory

@@ -1,7 +1,8 @@
-"""Further clients that run during both the baseline and the drain."""
+"""Further clients that run during both the baseline and the drain, and faults in the drain."""
 
 import contextlib
 import itertools
+import os
 import signal
 import statistics
 import threading
@@ -18,6 +19,8 @@ from drain import MAP_SAMPLE_SECONDS, Drain
 Disturbance = Callable[[BenchCluster, Drain, JsonObject], contextlib.AbstractContextManager[object]]
 
 HOT_WRITES_PER_SECOND = 500
+# From the flags.
+RACK_LOSS_SECONDS = 5
 
 
 @contextlib.contextmanager
@@ -71,6 +74,28 @@ def run_slow_client(cluster: BenchCluster, drain: Drain, figures: JsonObject) ->
         repeat_action(lambda: process.send_signal(next(signals)), 0.5),
     ):
         yield
+
+
+@contextlib.contextmanager
+def run_rack_loss(cluster: BenchCluster, drain: Drain, figures: JsonObject) -> Iterator[None]:
+    """Suspends the servers of a rack without flagged disks, so that they are silent."""
+    disks = cluster.list_disks()
+    flagged_racks = {disk["rack"] for disk in disks if disk["id"] in drain.flagged_ids}
+    rack = max({disk["rack"] for disk in disks} - flagged_racks)
+    servers = {disk["server"] for disk in disks if disk["rack"] == rack}
+    process_ids = [cluster.get_process(server)["pid"] for server in servers]
+
+    def suspend_rack_if_due() -> None:
+        if drain.times and time.time() >= drain.times[0] + RACK_LOSS_SECONDS:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGSTOP)
+
+    try:
+        with repeat_action(suspend_rack_if_due, 0.5):
+            yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
 
 
 @contextlib.contextmanager

@@ -19,15 +19,16 @@ import numpy as np
 from block_moves import run_block_moves
 from disk_times import format_breakdown
 from harness.bench_cluster import BenchCluster
-from harness.cluster import MIB, JsonObject
+from harness.cluster import GIB, MIB, JsonObject
 from harness.image import Shape, prepare_image
 from plot import write_plot
 from scenarios import SCENARIOS, RunOptions, run_scenario
 
 NAMES = [*SCENARIOS, "block-moves"]
 THREADS_PER_SERVER = 4
-# Gives a disk of mixed-sizes enough extents for an even placement.
 FULL_EXTENT_SIZE = 128 * MIB
+# On each disk with mixed sizes, for an even placement.
+MINIMUM_EXTENT_COUNT = 32
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 
 
@@ -47,7 +48,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--flash-mib", type=int, default=0, help="size of each server's flash log device")
     add("--read-cache-share", type=float, default=0, help="of the data that clients address")
     add("--disk-gib", type=int, default=256, help="data on each flagged disk")
-    add("--full-disk-gib", type=int, default=16, help="data on every disk for mixed-sizes")
+    add("--full-disk-gib", type=float, default=16, help="data on every disk for mixed sizes")
+    add("--capacity-gib", type=float, help="size of those disks; by default they are 71%% full")
     add("--extent-mib", type=int, default=1024, help="extent size")
     # Scrubbing starts after a minute, and would raise a longer baseline.
     add("--baseline-seconds", type=float, default=25, help="measured time before the flags")
@@ -74,8 +76,14 @@ def make_shape(arguments: argparse.Namespace, name: str) -> Shape:
     )
     if name not in SCENARIOS or not SCENARIOS[name].has_mixed_sizes:
         return shape
+    scenario = SCENARIOS[name]
+    extent_size = FULL_EXTENT_SIZE
+    while extent_size * MINIMUM_EXTENT_COUNT > arguments.full_disk_gib * GIB:
+        extent_size //= 2
     return dataclasses.replace(
-        shape, disk_gib=arguments.full_disk_gib, extent_size=FULL_EXTENT_SIZE, is_full=True
+        shape, disk_gib=arguments.full_disk_gib, extent_size=extent_size, is_full=True,
+        flagged_count=scenario.flagged_count, capacity_gib=arguments.capacity_gib,
+        fill_model=scenario.disk_model if scenario.is_aged else "none",
     )
 
 

@@ -19,6 +19,7 @@ OPERATIONS_PER_DISK = 27.5
 SETTLING_SECONDS = 5
 GATEWAY_COUNT = 2
 LATENCY_MAXIMUMS: JsonObject = {"p99_limit_share": 1, "first_window_limit_share": 1}
+STALL_MAXIMUMS: JsonObject = {"maximum_ms": 2000}
 MIXED_SIZE_FLAGS: JsonObject = {
     "minimum_request_size": "4KiB", "request_size": "1MiB", "trim_share": 0.1, "burst_factor": 3,
 }
@@ -43,6 +44,8 @@ class Scenario:
     timeout: float = math.inf
     # Needs an image with `Shape.is_full`.
     has_mixed_sizes: bool = False
+    # The image is filled with `disk_model`, and the requests are unaligned.
+    is_aged: bool = False
 
 
 @dataclass(frozen=True)
@@ -74,6 +77,14 @@ SCENARIOS = {
     # Planned copies yield, so the drain is cut off.
     "load-3": Scenario({}, load_factor=3, timeout=60),
     "mixed-sizes": Scenario({"rate": 10}, has_mixed_sizes=True),
+    "aged-disks": Scenario(
+        {}, LATENCY_MAXIMUMS | STALL_MAXIMUMS, flagged_count=4, has_mixed_sizes=True, is_aged=True
+    ),
+    # Repairs take the place of the drain, so it is cut off.
+    "rack-loss": Scenario(
+        {}, STALL_MAXIMUMS, disk_model="hdd", disturbance=disturbances.run_rack_loss,
+        flagged_count=4, timeout=40, has_mixed_sizes=True, is_aged=True,
+    ),
     "hdd": Scenario({"rate": 24}, disk_model="hdd"),
     "large-reads": Scenario({"rate": 12}, disturbance=disturbances.run_large_reads),
     "slow-client": Scenario({"rate": 12}, disturbance=disturbances.run_slow_client),
@@ -114,6 +125,8 @@ def run_scenario(
         MIXED_SIZE_FLAGS if scenario.has_mixed_sizes
         else {"ranges": cluster.directory / "working-set.json"}
     )
+    if scenario.is_aged:
+        mix_flags["unaligned"] = True
     rate = OPERATIONS_PER_DISK * shape.disk_count
     figures: JsonObject = {}
     with cluster.start_processes():

@@ -261,6 +261,8 @@ void add_workload_options(Command& command, bench::Workload& workload) {
       .add_option({"--minimum-request-size", "SIZE",
                    "Give each unit its own length, from SIZE to --request-size"},
                   workload.minimum_request_size, parse_size)
+      .add_flag("--unaligned", "Start the shorter requests at any 4KiB of their unit",
+                workload.is_unaligned)
       .add_option({"--trim-share", "FRACTION", "Share of writes that trim first (default: 0)"},
                   workload.trim_share, parse_fraction)
       .add_option({"--burst-factor", "X", "Divides --rate in every other second (default: 1)"},

@@ -75,14 +75,17 @@ Task<void> VolumeDriver::generate_requests(TimePoint end_time) {
 }
 
 VolumeDriver::Request VolumeDriver::draw_request(TimePoint scheduled_time) {
-  const uint64_t offset = units_.get_offset(pattern_.draw_unit(get_random()));
+  const uint64_t unit_offset = units_.get_offset(pattern_.draw_unit(get_random()));
+  const uint64_t length =
+      std::min(workload_.get_request_size(unit_offset), volume_size_ - unit_offset);
   const bool is_mixed = workload_.mode == Mode::mixed;
   const bool is_read =
       is_mixed ? get_random().draw_bool(workload_.read_share) : workload_.mode == Mode::verify;
   return {.is_read = is_read,
           .is_trim = is_mixed && !is_read && get_random().draw_bool(workload_.trim_share),
-          .offset = offset,
-          .length = std::min(workload_.get_request_size(offset), volume_size_ - offset),
+          .offset = std::min(unit_offset + workload_.get_request_shift(unit_offset),
+                             volume_size_ - length),
+          .length = length,
           .scheduled_time = scheduled_time};
 }
 

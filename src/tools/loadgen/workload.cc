@@ -30,6 +30,12 @@ size_t Workload::get_request_size(uint64_t offset) const {
                     *minimum_request_size, request_size);
 }
 
+uint64_t Workload::get_request_shift(uint64_t offset) const {
+  if (!is_unaligned) return 0;
+  const uint64_t spare_sectors = (request_size - get_request_size(offset)) / kSectorSize;
+  return Random(~offset).draw_below(spare_sectors + 1) * kSectorSize;
+}
+
 double Workload::get_rate(WallTime time) const {
   return time.time_since_epoch() / 1s % 2 == 0 ? rate : rate / burst_factor;
 }

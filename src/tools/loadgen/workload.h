@@ -25,6 +25,8 @@ struct Workload {
   /// Returns the length of the requests at `offset`: a power of two, whose probability over all
   /// offsets is inversely proportional to its square root.
   size_t get_request_size(uint64_t offset) const;
+  /// Returns the distance from the unit at `offset` to the start of its requests.
+  uint64_t get_request_shift(uint64_t offset) const;
   double get_rate(WallTime time) const;
 
   Mode mode = Mode::mixed;
@@ -43,6 +45,8 @@ struct Workload {
   size_t request_size = kBlockSize;
   /// If set, each unit has its own length between this and `request_size`.
   std::optional<size_t> minimum_request_size;
+  /// The requests of each unit start at their own sector, and end within the unit.
+  bool is_unaligned = false;
   /// The share of the writes of Mode::mixed that trim their unit first.
   double trim_share = 0;
   /// An open loop has `rate` in every other second, and `rate / burst_factor` in between.

@@ -70,6 +70,24 @@ TEST_F(VolumeDriverTest, VerifiesBurstsOfMixedSizesWithTrims) {
   EXPECT_NEAR(static_cast<double>(total.reads.latencies.get_count()), 0.76 * 12500, 500);
 }
 
+TEST_F(VolumeDriverTest, VerifiesUnalignedRequests) {
+  const Workload workload{.request_size = 4 * kBlockSize,
+                          .minimum_request_size = 4 * kKiB,
+                          .is_unaligned = true,
+                          .trim_share = 0.5,
+                          .rate = 2000};
+  run_workload({.mode = Mode::prefill});
+  EXPECT_TRUE(run_workload(workload).is_successful());
+  EXPECT_TRUE(run_workload({.mode = Mode::verify}).is_successful());
+  std::set<uint64_t> block_offsets;
+  for (uint64_t offset = 0; offset < kGiB; offset += workload.request_size) {
+    const uint64_t shift = workload.get_request_shift(offset);
+    ASSERT_LE(shift + workload.get_request_size(offset), workload.request_size);
+    block_offsets.insert(shift % kBlockSize);
+  }
+  EXPECT_EQ(block_offsets.size(), kBlockSize / (4 * kKiB));
+}
+
 TEST(WorkloadTest, MixedSizesHaveMeanOfOneBlock) {
   const Workload workload{.request_size = kMiB, .minimum_request_size = 4 * kKiB};
   std::set<size_t> sizes;
