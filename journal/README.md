@@ -148,6 +148,8 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [The storm on realistic hard disks](nearline-storm.md)
 - [The drain rate with the write log](storm-with-the-write-log.md)
 - [A storm whose disks die, hang, return errors and slow down](drain-acceptance-run.md)
+- [Mixed request sizes on aged disks](aged-disks.md)
+- [The latency ratio of a drain](latency-ratio.md)
 - [Where a storm spends its time](where-a-storm-spends-its-time.md)
 - [The drain on separate machines](scale-out.md)
 

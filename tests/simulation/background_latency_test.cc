@@ -64,6 +64,28 @@ TEST_F(SlowDiskDrainTest, DrainOverloadsNoDisk) {
       EXPECT_LT(get_latency_ms(true, 0.99, 30s, 50s), 1.25 * get_latency_ms(true, 0.99, 10s, 30s)));
 }
 
+class LargeSlowDiskDrainTest : public BackgroundLatencyTest {
+ protected:
+  LargeSlowDiskDrainTest() : BackgroundLatencyTest(8, 4 * kGiB, DiskModel::hdd, 16) {}
+};
+
+TEST_F(LargeSlowDiskDrainTest, DrainKeepsTheLatencyRatio) {
+  run_loads({{.rate = 150, .volume_count = 1, .block_count = 4096}}, [&]() -> Task<Result<void>> {
+    inject_all_disks({.latency = 40ms});
+    co_await sleep_for(50s);
+    EVAC_CO_TRY(co_await start_drain());
+    const size_t copy_count = count_undrained_copies();
+    co_await sleep_for(40s);
+    EXPECT_LT(count_undrained_copies(), copy_count / 4);
+    co_return {};
+  });
+  for (const bool is_write : {false, true}) {
+    EXPECT_LT(get_latency_ms(is_write, 0.99, 50s, 90s),
+              1.25 * get_latency_ms(is_write, 0.99, 10s, 50s))
+        << is_write;
+  }
+}
+
 class LargeExtentLatencyTest : public BackgroundLatencyTest {
  protected:
   LargeExtentLatencyTest() : BackgroundLatencyTest(6, 16 * kGiB, DiskModel::nearline, 2048) {}

@@ -128,6 +128,25 @@ TEST(SpillTest, CopyingDiskDestagesWithOneSeekAndReturnsBlocksToTheirSlots) {
   server.expect_blocks(2);
 }
 
+TEST(PlacementTest, RewrittenRunSkipsTheHolesOfSingleBlocks) {
+  // The longer run is not logged.
+  for (const uint32_t run_length : {4, 20}) {
+    SpillingServer server;
+    const auto write_run = [&](uint32_t first_index, uint32_t block_count, uint64_t counter) {
+      EVAC_CHECK(server.runtime.run(server.get_store().write_blocks(
+          make_extent(1), make_data_blocks(first_index, block_count, counter), IoPriority::client,
+          SpaceClass::client)));
+    };
+    for (const uint32_t index : {1, 3, 5})
+      ASSERT_TRUE(server.write(0, make_zero_block(index, 2), make_extent(1)));
+    ASSERT_TRUE(server.runtime.run(server.get_store().trim_range(
+        make_extent(1), 10, run_length, {1, 2}, IoPriority::client, SpaceClass::client)));
+    server.runtime.run_for(4s);
+    server.bind_disk(0);
+    EXPECT_EQ(server.count_destaging_seeks([&] { write_run(40, run_length, 3); }), 1) << run_length;
+  }
+}
+
 TEST(SpillTest, FullSpillAreaFallsBackToTheZonesOfTheExtents) {
   SpillingServer server;
   server.fill_spill_area();

@@ -64,6 +64,61 @@ TEST_F(WriteLogTest, AcknowledgesWithoutRequestToDiskAndReplaysAfterPowerLoss) {
   EXPECT_EQ(get_info(kExtentBlocks - 1).state, BlockState::zero);
 }
 
+constexpr ReplicaJoin kFirstJoin{Epoch{3}, Revision{30}};
+constexpr ReplicaJoin kSecondJoin{Epoch{8}, Revision{80}};
+
+TEST_F(WriteLogTest, LogsFirstWriteOfNewMemberOnceItsJoinIsDurable) {
+  get_store().join_extent(make_extent(1), kFirstJoin);
+  const uint64_t logged_count = get_statistics(0).logged_write_count;
+  ASSERT_TRUE(write(0, make_data_block(0, 5), make_extent(1)));
+  EXPECT_EQ(get_statistics(0).logged_write_count, logged_count);
+
+  get_store().join_extent(make_extent(2), kFirstJoin);
+  runtime.run_for(100ms);
+  ASSERT_TRUE(write(0, make_data_block(0, 6), make_extent(2)));
+  EXPECT_EQ(get_statistics(0).logged_write_count, logged_count + 1);
+  EXPECT_TRUE(get_store().has_former_join(make_extent(2), kSecondJoin));
+  restart();
+  EXPECT_EQ(get_store().get_block_info(make_extent(2), 0).version.minor, 6);
+  EXPECT_EQ(get_store().find_join_epoch(make_extent(2)), kFirstJoin.epoch);
+}
+
+TEST_F(WriteLogTest, OperationBeforeLateReplayCancelsFramesOfExtentWithoutStoredBlock) {
+  const std::function<void(ExtentId)> operations[] = {
+      [&](ExtentId extent) { get_store().drop_extent(extent); },
+      [&](ExtentId extent) { get_store().join_extent(extent, kSecondJoin); },
+      [&](ExtentId extent) { ASSERT_TRUE(runtime.run(get_store().raise_floor(extent, {1, 4}))); }};
+  uint32_t index = 0;
+  for (const auto& run_operation : operations) {
+    SCOPED_TRACE(++index);
+    const ExtentId extent = make_extent(index);
+    bind_disk(0);
+    get_store().join_extent(extent, kFirstJoin);
+    runtime.run_for(100ms);
+    ASSERT_TRUE(write(0, make_data_block(0, 5), extent));
+    ASSERT_EQ(get_statistics(0).dirty_block_count, 1);
+    log_write(make_data_block(index, 5));
+    disks[kFlash].is_absent = true;
+    restart();
+    EXPECT_TRUE(get_store().has_former_join(extent, kSecondJoin));
+    run_operation(extent);
+    runtime.run_for(1s);
+    disks[kFlash].is_absent = false;
+    restart();
+    EXPECT_EQ(get_info(index).version.minor, 5);
+    EXPECT_LT(get_store().get_block_info(extent, 0).version.minor, 5);
+    get_store().confirm_blocks();
+  }
+}
+
+TEST_F(WriteLogTest, JoinsOfUnwrittenExtentsLeaveIndexSpaceForData) {
+  for (uint32_t index = 1; index < 100'000; ++index) {
+    get_store().join_extent(make_extent(index), kFirstJoin);
+  }
+  runtime.run_for(1s);
+  EXPECT_TRUE(write(0, make_data_block(0, 5), make_extent(99'999)));
+}
+
 TEST_F(WriteLogTest, ShowsNothingBeforeMarkIsDurable) {
   int request_count = 0;
   disks[kFlash].intercept_request = [&](bool, uint64_t, uint64_t) -> Result<void> {

@@ -1,0 +1,33 @@
+# The latency ratio of a drain
+
+## Problem
+
+A drain must keep the clients' p99 within 1.25 times its former value. Release 0.4 missed that for writes on slow, busy disks, and by a factor of four for writes with flash in the first 10 s.
+
+## The first write to a new member
+
+A count of the reasons for each direct write found one cause for both. A new member logged no write until a commit had stored a block of the extent, and its copy can take seconds to begin:
+a thread starts four large copies a second, and then waits for the buffers of two disks. A direct write takes three seeks and a shared commit, so 1% of them set the p99.
+
+A disk that logs now commits the join when it learns of it. That commit also stores the entry and the map revision, which is all that [the log needs](write-log.md) from the first write.
+The cancellation of a missing ring's frames had assumed that an extent without blocks has no frame. A stored join now counts as a record of its extent, also for the reserve of index space and for the proof that a rejoin needs.
+
+**Simulated**, one seed each: 24 `hdd` disks that take 40 ms more, 150 requests a second, and a drain of five disks. Pairs are the read / write p99 in ms.
+
+| Disks; extents | Variant | Direct first writes | Before the drain | In it | Extents moved |
+|---|---|---|---|---|---|
+| 32 GiB; 1 MiB | Release 0.4 | 241 | 108 / 227 | 128 / 692 | 294 in 40 s |
+| | The join is committed at once | 12 | 108 / 227 | 127 / 233 | 304 |
+| | And a copy of one long request lets the disk spill | 8 | 108 / 227 | 125 / 233 | 411 |
+| 32 GiB; 32 MiB | Release 0.4 | 80 | 111 / 228 | 128 / 445 | 27 in 60 s |
+| | Both changes | 9 | 111 / 228 | 127 / 234 | 27 |
+| 192 MiB; 1 MiB | Release 0.4 | 284 | 106 / 216 | 123 / 1,065 | 153 in 40 s |
+| | Both changes | Not counted | 106 / 216 | 126 / 1,157 | 166 |
+
+A disk had counted as copying only after two adjacent requests, but a slow disk sends a small extent in one.
+
+**Disks of 192 MiB still miss the ratio.** Their ring has under 96 frames, so writes become direct once a disk has 29 of them. Clients, the log and destaging take 77% of each disk before the drain,
+19 disks must then do the work of 24, and the spill area is full after 30 s. None of these brought the write p99 below 800 ms: no minimum share for the drain (1,164), no turns for copies that destaging has starved (1,691), both (816),
+a pause of the drain while a frame is 3 s old (1,482), and urgent rounds from 60% of the limit (1,090).
+
+A commit that waits up to 950 ms for another one had as many direct writes, and saved only 5% of the commits.
