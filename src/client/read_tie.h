@@ -1,6 +1,7 @@
 #pragma once
 
-#include "protocol/disk_directory.h"
+#include "client/replica_selector.h"
+#include "protocol/replica_round.h"
 
 namespace evac {
 
@@ -8,24 +9,27 @@ namespace evac {
 /// it on one more. It affects only latency; see "Tied reads" in docs/design/protocol.md.
 class ReadTie {
  public:
-  /// `stagger` is the time from one member to the next.
-  ReadTie(DiskDirectory& directory, uint64_t id, Duration stagger)
-      : directory_(directory), id_(id), stagger_(stagger) {}
+  /// `round` is notified when the first member reports that the read is queued.
+  ReadTie(ReplicaRound& round, const ReplicaSelector& selector, uint64_t id)
+      : round_(round), selector_(selector), id_(id) {}
 
   /// Call it right after sending a request with this tie's id to `disk`.
   void add_member(DiskId disk);
-  /// Returns TimePoint::max() once a member has started, or after `close`.
-  TimePoint get_next_member_time() const;
+  /// Returns TimePoint::max() once a member is known to have started, or after `close`.
+  TimePoint get_next_member_time() const {
+    return is_closed_ ? TimePoint::max() : next_member_time_;
+  }
   void close() { is_closed_ = true; }
 
  private:
+  Task<void> await_queue_timeout(DiskId disk);
   Task<void> await_start(DiskId disk);
   Task<void> cancel_member(DiskId disk);
 
-  DiskDirectory& directory_;
+  ReplicaRound& round_;
+  const ReplicaSelector& selector_;
   uint64_t id_;
-  Duration stagger_;
-  TimePoint start_time_ = get_now();
+  TimePoint next_member_time_;
   DiskList members_;
   bool is_closed_ = false;
   TaskScope calls_;

@@ -55,6 +55,53 @@ TEST_F(TiedReadTest, IdleReplicaServesReadAndBusyOnesDropIt) {
   });
 }
 
+TEST_F(TiedReadTest, DelayOfNetworkCausesNoSecondRead) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await open_written_volume(client));
+    // The round trip exceeds the stagger of 1 ms.
+    constexpr Duration kRoundTrip = 3ms;
+    fabric.set_conditions({.minimum_latency = kRoundTrip / 2, .maximum_latency = kRoundTrip / 2});
+    size_t idle_disk_count = 0;
+    const auto probe_disk = [&](DiskId disk) -> Task<void> {
+      co_await sleep_for(kRoundTrip);
+      const TimePoint start_time = get_now();
+      co_await read_replica(client, disk);
+      if (get_now() - start_time < kRoundTrip + kServiceTime + 1ms) ++idle_disk_count;
+    };
+    TaskScope probes;
+    for (const DiskId disk : entry.current) probes.spawn(probe_disk(disk));
+    EVAC_CO_TRY(co_await volume->read(0, kBlockSize));
+    co_await probes.join();
+    EXPECT_EQ(idle_disk_count, 2);
+    co_return {};
+  });
+}
+
+TEST_F(TiedReadTest, ReplicaSendsSeparateNoticeOnlyForReadThatOutlastsQueueTimeout) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await open_written_volume(client));
+    const DiskId disk = entry.current[0];
+    const auto send_tied_read = [&]() -> Task<void> {
+      EXPECT_TRUE(
+          co_await call_replica(client, disk, Generation::none, ReadBlockRequest{.tie_id = 1}));
+    };
+    for (const bool is_occupied : {false, true}) {
+      TaskScope reads;
+      occupy_disk(reads, client, disk, is_occupied ? 3 : 0);
+      reads.spawn(send_tied_read());
+      co_await sleep_for(1us);
+      const TimePoint start_time = get_now();
+      const auto notice = EVAC_CO_TRY(
+          co_await call_replica(client, disk, Generation::none, AwaitReadStartRequest{{}, 1, 2ms}));
+      EXPECT_EQ(notice.is_queued, is_occupied);
+      EXPECT_NEAR(to_seconds(get_now() - start_time), to_seconds(is_occupied ? 2ms : kServiceTime),
+                  0.001);
+      co_await reads.join();
+    }
+    co_return {};
+  });
+}
+
 TEST_F(TiedReadTest, AsksCancelledReplicaAgainIfFirstToStartIsOutdated) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await open_written_volume(client));

@@ -5,6 +5,8 @@ namespace evac {
 namespace {
 
 constexpr Duration kConnectionCheckInterval = 100ms;
+/// Prevents an overflow of the deadline.
+constexpr Duration kMaximumQueueTimeout = 1h;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ Task<void> TiedReads::Read::cancel_after_disconnection() {
 void TiedReads::Read::leave_queue(State state) {
   state_ = state;
   if (is_cancelled()) task_.cancel_all();
-  dequeued_.notify_all();
+  state_changed_.notify_all();
 }
 
 TiedReads::Read* TiedReads::find_read(Key key, Read::State state) {
@@ -50,8 +52,17 @@ Task<Result<AwaitReadStartRequest::Response>> TiedReads::await_start(
   const Key key{peer->connection_number, request.tie_id};
   // The handler of the read, which arrived first, may not have registered it yet.
   co_await yield_round();
-  if (Read* read = find_read(key, Read::State::queued)) co_await read->dequeued_.wait();
-  co_return AwaitReadStartRequest::Response{find_read(key, Read::State::running) != nullptr};
+  const bool has_timeout = request.queue_timeout > Duration(0);
+  if (Read* read = find_read(key, Read::State::queued)) {
+    co_await read->state_changed_.wait_until(
+        has_timeout ? get_now() + std::min(request.queue_timeout, kMaximumQueueTimeout)
+                    : TimePoint::max());
+  }
+  if (Read* read = find_read(key, Read::State::running); read != nullptr && has_timeout) {
+    co_await read->state_changed_.wait();
+  }
+  co_return AwaitReadStartRequest::Response{find_read(key, Read::State::running) != nullptr,
+                                            find_read(key, Read::State::queued) != nullptr};
 }
 
 Task<Result<EmptyResponse>> TiedReads::cancel_read(const CancelReadRequest& request,

@@ -17,7 +17,7 @@ class TiedReads {
     /// `peer` must outlive the read.
     Read(TiedReads& reads, const RpcPeer& peer, uint64_t tie_id);
     Read(const Read&) = delete;
-    ~Read() { dequeued_.notify_all(); }
+    ~Read() { state_changed_.notify_all(); }
 
     /// Returns the `on_start` of the store's read.
     std::function<void()> make_start_callback();
@@ -39,7 +39,8 @@ class TiedReads {
     const RpcPeer& peer_;
     Key key_;
     State state_ = State::queued;
-    Signal dequeued_;
+    /// Is also notified when the read ends.
+    Signal state_changed_;
     TaskScope task_;
   };
 
