@@ -30,5 +30,19 @@ TEST(TcpTest, AcceptedConnectionEndsAfterAnOutageOf60To75Seconds) {
   EXPECT_LE(get_option(IPPROTO_TCP, TCP_KEEPIDLE) + probe_count * interval, 75);
 }
 
+TEST(TcpTest, WriteDisablesQuickAcknowledgments) {
+  EventLoop loop;
+  TcpNetwork network;
+  const std::string address = find_free_address();
+  const auto listener = network.listen(address).value();
+  const auto client = loop.run(network.connect(address)).value();
+  ASSERT_TRUE(loop.run(write_all(*client, to_bytes("request"))));
+  int is_enabled = 1;
+  socklen_t size = sizeof is_enabled;
+  ::getsockopt(dynamic_cast<TcpStream&>(*client).get_socket().get(), IPPROTO_TCP, TCP_QUICKACK,
+               &is_enabled, &size);
+  EXPECT_EQ(is_enabled, 0);
+}
+
 }  // namespace
 }  // namespace evac::tcp_test
