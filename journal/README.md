@@ -152,6 +152,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [The latency ratio of a drain](latency-ratio.md)
 - [Where a storm spends its time](where-a-storm-spends-its-time.md)
 - [The drain on separate machines](scale-out.md)
+- [Small packets](small-packets.md)
 
 ### Whole clusters
 

@@ -16,6 +16,8 @@ constexpr Duration kRoundTripMemoryPeriod = 30s;
 constexpr int kToleranceFactor = 3;
 /// A pool sends about this many pings in kPingInterval at most; see journal/scale-out.md.
 constexpr int64_t kPingsPerInterval = 20;
+/// The interval is this fraction of the tolerated delay; see journal/small-packets.md.
+constexpr int kPingsPerTolerance = 5;
 constexpr Duration kMaximumPingInterval = 250ms;
 
 }  // namespace
@@ -55,9 +57,12 @@ PeerMonitor::Peer& PeerMonitor::get_peer(const std::string& address) {
   return peers_[parsed && !is_loopback_address(address) ? parsed->host : address];
 }
 
-Duration PeerMonitor::get_ping_interval() const {
-  return std::clamp(active_count_ * kPingInterval / kPingsPerInterval, kPingInterval,
-                    kMaximumPingInterval);
+Duration PeerMonitor::get_ping_interval() {
+  update_statistics();
+  const Duration jitter_interval =
+      std::min(kToleranceFactor * shared_round_trip_, kMaximumToleratedDelay) / kPingsPerTolerance;
+  return std::clamp(std::max(active_count_ * kPingInterval / kPingsPerInterval, jitter_interval),
+                    kPingInterval, kMaximumPingInterval);
 }
 
 Duration PeerMonitor::get_median_delay() {

@@ -70,8 +70,9 @@ class PeerMonitor {
     return ScopeExit([this] { --active_count_; });
   }
   /// Returns the time for which a connection has calls before each ping. It grows with the active
-  /// connections, whose pings would otherwise add load whenever the servers become slow.
-  Duration get_ping_interval() const;
+  /// connections, whose pings would otherwise add load whenever the servers become slow, and with
+  /// the delay that is tolerated of every peer, which needs no finer resolution.
+  Duration get_ping_interval();
 
   /// The reference stays valid. Each loopback port counts as a machine.
   Peer& get_peer(const std::string& address);

@@ -1,6 +1,7 @@
 #include "net/rpc/rpc_server.h"
 
 #include "base/log.h"
+#include "net/rpc/aligned_sleep.h"
 #include "net/rpc/rpc_client.h"
 
 namespace evac {
@@ -40,7 +41,7 @@ struct RpcServer::Connection : RpcPeer {
       if (active_requests == long_poll_count && !is_receiving_frame)
         co_await request_received.wait();
       const uint64_t frame_count = sent_frame_count;
-      co_await sleep_for(kKeepaliveInterval);
+      co_await sleep_aligned(kKeepaliveInterval);
       // A keepalive after the last response would delay the detection of a one-way partition.
       const bool is_busy = active_requests > long_poll_count ||
                            (is_receiving_frame && received_bytes != reader.get_received_bytes());

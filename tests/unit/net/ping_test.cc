@@ -71,5 +71,32 @@ TEST_F(PingTest, RateStopsGrowingWithTheConnectionsThatHaveCalls) {
   }
 }
 
+TEST_F(PingTest, RateFallsWhileLongDelaysAreToleratedOfEveryPeer) {
+  PeerMonitor& peers = pool.get_peers();
+  peers.get_peer("first:1").record_round_trip(200ms);
+  EXPECT_GE(count_pings(10), 10 * 39);
+  peers.get_peer("second:1").record_round_trip(200ms);
+  EXPECT_NEAR(count_pings(10), 10 * 10, 10);
+  for (int second = 0; second < 60; ++second) count_pings(10);
+  EXPECT_GE(count_pings(10), 10 * 39);
+}
+
+TEST_F(PingTest, ConnectionsShareTheWakeUpsOfTheirTimers) {
+  for (int index = 0; index < 20; ++index) {
+    calls.spawn(call_server(pool.get_client(fmt::format("server-{}:1", index))));
+    runtime.run_for(1100us);
+    streams.back()->output.clear();
+  }
+  size_t step_count = 0;
+  for (const TimePoint end = get_now() + 2 * kPingInterval; get_now() < end;) {
+    runtime.run_for(100us);
+    bool has_ping = false;
+    for (ScriptedStream* stream : streams) has_ping |= !std::exchange(stream->output, {}).empty();
+    step_count += has_ping ? 1 : 0;
+  }
+  EXPECT_GE(step_count, 4);
+  EXPECT_LE(step_count, 6);
+}
+
 }  // namespace
 }  // namespace evac::ping_test
