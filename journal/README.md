@@ -38,6 +38,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [Client library: copies and polling](client-library.md)
 - [A client with a saturated link](client-overload.md)
 - [No overload outlasts its cause](no-overload-outlasts-its-cause.md)
+- [Priorities and elections of the controllers](controller-priorities.md)
 - [The write log stalled writes for seconds in an outage](outages-with-the-write-log.md)
 - [Tied reads](tied-reads.md)
 - [Ranges, read-ahead and the client's limiter](ranges-and-read-ahead.md)

@@ -2,6 +2,7 @@
 
 #include "client/latency_reporter.h"
 #include "client/volume_client.h"
+#include "map/map_keys.h"
 #include "map/map_load.h"
 #include "net/tcp.h"
 #include "protocol/admin_messages.h"
@@ -15,6 +16,7 @@ constexpr Duration kTimeout = 2min;
 constexpr Duration kLookupTimeout = 1s;
 /// A real client's lookups are bounded by its queue depth. Further ones count as errors.
 constexpr size_t kMaximumPendingLookups = 64;
+constexpr size_t kOpenReplacementsPerClient = 32;
 
 struct Recording {
   template <typename T>
@@ -114,13 +116,17 @@ Task<Result<void>> attach_volume(VolumeClient& client, std::string name,
   co_return co_await volume->acquire_writer();
 }
 
-Task<void> time_replacement(Client& client, ExtentId extent, Recording& recording) {
+Task<void> time_replacement(Client& client, ExtentId extent, ErrorCode cause,
+                            Recording& recording) {
   const auto before = co_await look_up_entries(client, extent, 1, kTimeout);
   if (!before) co_return recording.record_result(get_now(), before);
   const ExtentEntry& entry = before->entries[0];
   const TimePoint start_time = get_now();
-  auto after = co_await client.controllers.call(ReplaceReplicaRequest{
-      extent, entry.epoch, before->revision, entry.get_write_set()[0], ErrorCode::io_error});
+  ReplaceReplicaRequest request{extent, entry.epoch, before->revision, entry.get_write_set()[0],
+                                cause};
+  request.is_unreachable = cause == ErrorCode::unavailable;
+  auto after = co_await client.controllers.call(request, kTimeout,
+                                                mix_bits(hash_value(get_page_start(extent))));
   if (after && after->entries.at(0).epoch <= entry.epoch) {
     after = make_error(ErrorCode::corrupt, "the entry of extent={} did not change", extent);
   }
@@ -192,9 +198,31 @@ Task<Result<void>> replace_replicas(const Options& options) {
   TaskScope replacements;
   for (const TimePoint end_time = get_now() + from_seconds(options.duration_seconds);
        get_now() < end_time; co_await sleep_for(100ms)) {
-    replacements.spawn(time_replacement(client, draw_extent(volumes, options), recording));
+    replacements.spawn(
+        time_replacement(client, draw_extent(volumes, options), ErrorCode::io_error, recording));
   }
   co_await replacements.join();
+  recording.print();
+  co_return {};
+}
+
+Task<Result<void>> flood_replacements(const Options& options) {
+  TcpNetwork network;
+  std::deque<Client> clients = create_clients(network, options);
+  const auto volumes = EVAC_CO_TRY(co_await list_volume_ids(clients[0], options));
+  Recording recording;
+  const TimePoint end_time = get_now() + from_seconds(options.duration_seconds);
+  const auto send_requests = [&](Client& client) -> Task<void> {
+    while (get_now() < end_time) {
+      co_await time_replacement(client, draw_extent(volumes, options), ErrorCode::unavailable,
+                                recording);
+    }
+  };
+  TaskScope senders;
+  for (size_t index = 0; index < clients.size() * kOpenReplacementsPerClient; ++index) {
+    senders.spawn(send_requests(clients[index % clients.size()]));
+  }
+  co_await senders.join();
   recording.print();
   co_return {};
 }

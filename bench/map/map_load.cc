@@ -18,8 +18,9 @@ int main(int argument_count, char** arguments) {
   using namespace evac;
   using namespace evac::map_load;
   const std::map<std::string, Task<Result<void>> (*)(const Options&)> loads = {
-      {"servers", run_servers},   {"volumes", create_volumes}, {"lookups", send_lookups},
-      {"attach", attach_clients}, {"fill", fill_map},          {"replace", replace_replicas}};
+      {"servers", run_servers},     {"volumes", create_volumes}, {"lookups", send_lookups},
+      {"attach", attach_clients},   {"fill", fill_map},          {"replace", replace_replicas},
+      {"flood", flood_replacements}};
   std::string load;
   Options options;
   CLI::App parser("One load of the map benchmark; see bench/map/run.py");

@@ -54,5 +54,7 @@ Task<Result<void>> send_lookups(const Options& options);
 Task<Result<void>> attach_clients(const Options& options);
 /// Has a replica replaced ten times a second, as after a write error.
 Task<Result<void>> replace_replicas(const Options& options);
+/// Each client keeps many requests open that report an unreachable member, as after a rack's loss.
+Task<Result<void>> flood_replacements(const Options& options);
 
 }  // namespace evac::map_load

@@ -10,6 +10,7 @@ import os
 import random
 import resource
 import shutil
+import signal
 import tempfile
 import time
 from collections import Counter
@@ -19,7 +20,7 @@ from pathlib import Path
 
 from harness.cluster import JsonObject
 from operator_phases import measure_commands, measure_http, measure_large_volume
-from service import MapService, measure_wait
+from service import SERVER_PROCESS_COUNT, MapService, measure_wait
 
 DISKS_PER_SERVER = 20
 CLIENT_PROCESS_COUNT = 10
@@ -174,6 +175,41 @@ def measure_failover(service: MapService) -> JsonObject:
     }
 
 
+def measure_outage(service: MapService) -> JsonObject:
+    """Flags one disk in 30. Then pauses a sixth of the servers for 10 s, during which clients ask
+    for more replacements than the controllers can commit."""
+    storm = RollingStorm(service)
+    start_time = time.monotonic()
+    storm.continue_storm()
+    result: JsonObject = {"flag_seconds": round(time.monotonic() - start_time, 2)}
+    time.sleep(3)
+    result["started_moves"] = storm.read_status()["moves_active"]
+    disk_count = storm.disk_count // SERVER_PROCESS_COUNT
+
+    def count_events(kind: str) -> int:
+        time.sleep(0.2)
+        return sum(event["kind"] == kind for event in service.run_json("events"))
+
+    def measure_records(kind: str, signal_number: int) -> float:
+        count = count_events(kind) + disk_count
+        service.processes["servers-0"].send_signal(signal_number)
+        return measure_wait(lambda: count_events(kind) >= count)
+
+    service.start_load("flood", "flood", client_count=500, duration_seconds=10)
+    result["offline_seconds"] = measure_records("offline", signal.SIGSTOP)
+    while service.processes["flood"].poll() is None:
+        storm.read_status()
+        time.sleep(1)
+    result["replacements"] = summarize_recordings(service.wait_for_loads("flood"))
+    result["online_seconds"] = measure_records("online", signal.SIGCONT)
+    start_time = time.monotonic()
+    while storm.read_status()["moves_active"] > 0:
+        time.sleep(1)
+    result["completion_seconds"] = round(time.monotonic() - start_time, 1)
+    storm.end_storm()
+    return result | {"status_max_seconds": round(max(storm.status_seconds), 2)}
+
+
 def measure_creations(service: MapService) -> JsonObject:
     """Creates volumes, 64 at a time."""
     volume_count = service.options.creation_count
@@ -293,6 +329,7 @@ PHASES = {
     "lookups": measure_lookups,
     "cutovers": measure_cutovers,
     "failover": measure_failover,
+    "outage": measure_outage,
     "creations": measure_creations,
     "attach": measure_attachments,
     "restart-clients": measure_attachments,

@@ -39,7 +39,7 @@ commits of 150 ms, 90% of the writes after a rack's loss take up to 2.4 s withou
 **Cost.** A controller that answers pings but lacks etcd delays a write by 400 ms more. The totals of `status` count a cutover in the first transaction that
 carries it, also in the rare case that another change of its extent then supersedes it.
 
-**The reproduction still fails.** The figures above are the prototype's. With all other fixes of release 0.4's bugs, the same set-up gave these. The first three ran beside
+**The reproduction still failed.** The figures above are the prototype's. With all other fixes of release 0.4's bugs, the same set-up gave these. The first three ran beside
 six other clusters, and the last two alone. Alone, the plain case did not reach 1,500 writes a second before the fault, so this host may be slower than the prototype's.
 Neither release 0.4 nor the prototype was run on it, and the renewals of incarnations and the new confirmation of changes were not ruled out as causes.
 
@@ -53,4 +53,4 @@ Neither release 0.4 nor the prototype was run on it, and the renewals of incarna
 
 In one more run, beside a full test suite, a `volume create` of the set-up exited 1, because three servers had not stored it within 5 s. The case of overload-3 passes.
 
-**Still open.** A slow server still loses its extents (overload-4). The leader's renewals, `volume show` and the other methods have no priority or bound.
+[Priorities and concurrent records](../controller-priorities.md) have since ended the elections. Most other methods still have no bound.

@@ -104,10 +104,10 @@ class Controller {
     server_->set_authorizer(std::bind_front(&Controller::authorize_request, this));
     EVAC_CO_TRY(start_listening());
     TaskScope tasks;
-    tasks.spawn(state_.fleet.run());
+    tasks.spawn(state_.fleet.run(), TaskPriority::high);
     tasks.spawn(state_.recovery.run());
     tasks.spawn(ownership_service_.count_serving_time());
-    tasks.spawn(run_election());
+    tasks.spawn(run_election(), TaskPriority::high);
     const Revision revision_base = EVAC_CO_TRY(co_await state_.cache.run());
     co_return StartParameters{revision_base, state_.cache.has_observed_rebuild()};
   }

@@ -34,37 +34,49 @@ bool is_leader(const ControllerState& controller, const LeaderRecord& own) {
 
 Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecord& own) {
   const FailureDetector& detector = controller.fleet.get_detector();
-  Revision renewal = Revision::none;
-  // An isolated controller lets the others go first.
-  for (int missed_count = 0; missed_count < (detector.is_isolated() ? 2 : 1) * kMissedRenewalLimit;
-       ++missed_count) {
-    // A record with this controller's name is left from its previous process.
-    const std::optional<LeaderRecord>& leader = controller.get_map().get_leader();
-    if (!leader || leader->name == own.name) co_return;
-    const Revision latest = get_leader_activity(controller.get_map());
-    const bool has_better_view =
-        detector.hears_more_than_leader() || (leader->is_isolated && !detector.is_isolated());
+  const MapState& state = controller.get_map();
+  Revision renewal = get_leader_activity(state);
+  size_t online_count = detector.get_online_count();
+  // The consecutive checks without a renewal, and those at which this controller is a better
+  // leader.
+  int missed_count = 0;
+  int preferred_count = 0;
+  // A record with this controller's name is left from its previous process. An isolated controller
+  // lets the others go first.
+  while (state.get_leader() && state.get_leader()->name != own.name &&
+         std::max(missed_count, preferred_count) <
+             (detector.is_isolated() ? 2 : 1) * kMissedRenewalLimit) {
+    co_await sleep_for(kLeaderRenewalInterval);
+    const std::optional<LeaderRecord>& leader = state.get_leader();
+    if (!leader) break;
+    // The servers of a rack return over seconds, during which the leader's records are behind.
+    const bool is_recording_returns =
+        std::exchange(online_count, detector.get_online_count()) < detector.get_online_count();
+    const bool has_better_view = (detector.hears_more_than_leader() && !is_recording_returns) ||
+                                 (leader->is_isolated && !detector.is_isolated());
     // Only a leader's renewals pass the confirmation on to controllers that have restarted.
     const bool can_confirm_leader =
         controller.recovery.has_confirmed_history() && !leader->has_confirmed_history;
-    if (std::exchange(renewal, latest) != latest && !has_better_view && !can_confirm_leader) {
-      missed_count = 0;
-    }
-    co_await sleep_for(kLeaderRenewalInterval);
+    const Revision latest = get_leader_activity(state);
+    missed_count = std::exchange(renewal, latest) == latest ? missed_count + 1 : 0;
+    preferred_count = has_better_view || can_confirm_leader ? preferred_count + 1 : 0;
   }
 }
 
 Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, LeaderRecord record) {
+  set_task_priority(TaskPriority::normal);
   MoveScheduler scheduler(controller);
   TaskScope duties;
-  duties.spawn(scheduler.run());
-  duties.spawn(supervise_disks(controller));
+  // No write waits for most moves, and thousands of them can be ready at once.
+  duties.spawn(scheduler.run(), TaskPriority::low);
+  duties.spawn(supervise_disks(controller), TaskPriority::high);
   duties.spawn(supervise_risk(controller));
   duties.spawn(volumes.collect_garbage());
   duties.spawn(empty_trash(controller.cache));
   duties.spawn(sweep_unsettled_volumes(controller));
   duties.spawn(complete_snapshots(controller));
   duties.spawn(schedule_snapshots(controller));
+  set_task_priority(TaskPriority::high);
   TimePoint step_time = get_now();
   for (TimePoint renewal_time = get_now();
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {

@@ -6,6 +6,7 @@ namespace evac {
 
 struct RemoteRunner::Call {
   Task<void> task;
+  TaskPriority priority = TaskPriority::normal;
   std::atomic<bool> is_cancelled = false;
   /// Belongs to the remote thread.
   Signal ended;
@@ -14,8 +15,9 @@ struct RemoteRunner::Call {
 };
 
 Task<void> RemoteRunner::run_remotely(Task<void> task) {
-  const auto call = std::make_shared<Call>(std::move(task));
-  if (unsent_calls_.empty()) sender_.spawn(send_calls());
+  const auto call = std::make_shared<Call>(std::move(task), Runtime::get_current().get_priority());
+  // A call of any priority can join the batch.
+  if (unsent_calls_.empty()) sender_.spawn(send_calls(), TaskPriority::high);
   unsent_calls_.push_back(call);
   bool is_complete = false;
   const ScopeExit cancel_call([&] {
@@ -33,7 +35,9 @@ Task<void> RemoteRunner::send_calls() {
                      caller_loop = &EventLoop::get_current()] {
     const std::shared_ptr<TaskScope> scope = weak_scope.lock();
     if (!scope) return;
-    for (const std::shared_ptr<Call>& call : calls) scope->spawn(execute_call(call, *caller_loop));
+    for (const std::shared_ptr<Call>& call : calls) {
+      scope->spawn(execute_call(call, *caller_loop), call->priority);
+    }
   });
 }
 

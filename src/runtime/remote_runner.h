@@ -11,7 +11,8 @@ class RemoteRunner {
   RemoteRunner(EventLoop& remote_loop, std::weak_ptr<TaskScope> scope)
       : remote_loop_(remote_loop), scope_(std::move(scope)) {}
 
-  /// A cancellation reaches `task` only later, so `task` must own its arguments.
+  /// A cancellation reaches `task` only later, so `task` must own its arguments. It runs with the
+  /// caller's priority.
   template <typename T>
   Task<T> run_task(Task<T> task) {
     const auto result = std::make_shared<std::optional<T>>();

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/random.h"
 #include "base/time.h"
@@ -20,6 +22,15 @@ using SetHook = boost::intrusive::set_base_hook<AutoUnlink>;
 template <typename T>
 using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
 
+/// Orders the ready coroutines of a thread. A task inherits the priority of the one that spawns it.
+enum class TaskPriority : uint8_t {
+  /// For work of a bounded rate whose delay would be taken for a failure.
+  high,
+  normal,
+  /// Gets a fixed share of a saturated thread.
+  low,
+};
+
 /// A suspended coroutine. ListHook links it into a wait list or the ready queue; SetHook links it
 /// into the timers.
 struct Waiter : ListHook, SetHook {
@@ -31,6 +42,7 @@ struct Waiter : ListHook, SetHook {
   Runtime* runtime = nullptr;
   TimePoint deadline;
   bool has_timed_out = false;
+  TaskPriority priority = TaskPriority::normal;
 };
 
 /// A single-threaded scheduler with a clock and a random source. EventLoop implements it with the
@@ -60,14 +72,20 @@ class Runtime {
   /// Returns `size` cryptographically random bytes. Only a simulation overrides it.
   virtual std::string draw_secret(size_t size);
 
-  void add_ready(Waiter& waiter) { ready_.push_back(waiter); }
+  /// Of the running task; TaskPriority::normal outside of tasks.
+  TaskPriority get_priority() const { return priority_; }
+  /// Applies to the running task, including the coroutines that await the caller.
+  void set_priority(TaskPriority priority) { priority_ = priority; }
+
+  void add_ready(Waiter& waiter) { ready_[std::to_underlying(waiter.priority)].push_back(waiter); }
   /// Queues `waiter` to resume once the ready queue has emptied or this round has ended.
   void add_deferred(Waiter& waiter) { deferred_.push_back(waiter); }
   void add_timer(Waiter& waiter) { timers_.insert(waiter); }
 
-  /// Resumes expired timers, then a bounded number of ready coroutines, then the deferred ones.
+  /// Wakes expired timers, then resumes a bounded number of ready coroutines in the order of their
+  /// priorities, then the deferred ones.
   void run_round();
-  bool has_ready() const { return !ready_.empty() || !deferred_.empty(); }
+  bool has_ready() const;
   std::optional<TimePoint> get_next_deadline() const;
 
  private:
@@ -75,7 +93,9 @@ class Runtime {
   static inline thread_local Runtime* current_ = nullptr;
 
   Random random_;
-  IntrusiveList<Waiter> ready_;
+  TaskPriority priority_ = TaskPriority::normal;
+  /// By TaskPriority.
+  std::array<IntrusiveList<Waiter>, 3> ready_;
   IntrusiveList<Waiter> deferred_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;
 };
@@ -83,6 +103,9 @@ class Runtime {
 inline TimePoint get_now() { return Runtime::get_current().get_now(); }
 inline WallTime get_wall_time() { return Runtime::get_current().get_wall_time(); }
 inline Random& get_random() { return Runtime::get_current().get_random(); }
+inline void set_task_priority(TaskPriority priority) {
+  Runtime::get_current().set_priority(priority);
+}
 
 /// Suspends until the waiter is woken through `wait_list` (optional) or `deadline` passes.
 /// Evaluates to false if the deadline passed.
@@ -96,6 +119,7 @@ class [[nodiscard]] WaitAwaiter {
   void await_suspend(std::coroutine_handle<> handle) {
     waiter_.handle = handle;
     waiter_.runtime = &Runtime::get_current();
+    waiter_.priority = waiter_.runtime->get_priority();
     if (wait_list_ != nullptr) wait_list_->push_back(waiter_);
     if (waiter_.deadline != TimePoint::max()) waiter_.runtime->add_timer(waiter_);
   }
@@ -114,6 +138,7 @@ class [[nodiscard]] DeferAwaiter : public std::suspend_always {
   void await_suspend(std::coroutine_handle<> handle) {
     waiter_.handle = handle;
     waiter_.runtime = &Runtime::get_current();
+    waiter_.priority = waiter_.runtime->get_priority();
     waiter_.runtime->add_deferred(waiter_);
   }
 

@@ -5,7 +5,10 @@ namespace evac {
 /// A coroutine that is linked into a scope and destroys itself on completion.
 struct TaskScope::Root {
   struct promise_type : PooledFrame {
-    promise_type(TaskScope& owner, const Task<void>& /*task*/) : scope(owner) {}
+    promise_type(TaskScope& owner, const Task<void>& /*task*/, TaskPriority priority)
+        : scope(owner) {
+      start.priority = priority;
+    }
     ~promise_type() {
       link.unlink();
       if (scope.is_empty()) scope.emptied_.notify_all();
@@ -28,9 +31,18 @@ struct TaskScope::Root {
   };
 };
 
-TaskScope::Root TaskScope::run_root(TaskScope& /*scope*/, Task<void> task) { co_await task; }
+TaskScope::Root TaskScope::run_root(TaskScope& /*scope*/, Task<void> task,
+                                    TaskPriority /*priority*/) {
+  co_await task;
+}
 
-void TaskScope::spawn(Task<void> task) { run_root(*this, std::move(task)); }
+void TaskScope::spawn(Task<void> task) {
+  spawn(std::move(task), Runtime::get_current().get_priority());
+}
+
+void TaskScope::spawn(Task<void> task, TaskPriority priority) {
+  run_root(*this, std::move(task), priority);
+}
 
 void TaskScope::cancel_all() {
   while (!roots_.empty()) roots_.back().handle.destroy();

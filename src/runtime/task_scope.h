@@ -17,8 +17,10 @@ class TaskScope {
   TaskScope(const TaskScope&) = delete;
   ~TaskScope() { cancel_all(); }
 
-  /// Queues `task` on the current runtime. Tasks start in the order in which they were spawned.
+  /// Queues `task` on the current runtime. Tasks of one priority start in the order in which they
+  /// were spawned.
   void spawn(Task<void> task);
+  void spawn(Task<void> task, TaskPriority priority);
   void cancel_all();
   bool is_empty() const { return roots_.empty(); }
   /// Waits until no task is left.
@@ -30,7 +32,7 @@ class TaskScope {
     std::coroutine_handle<> handle;
   };
 
-  static Root run_root(TaskScope& scope, Task<void> task);
+  static Root run_root(TaskScope& scope, Task<void> task, TaskPriority priority);
 
   IntrusiveList<RootLink> roots_;
   Signal emptied_;

@@ -1,6 +1,8 @@
 // A rack's loss makes every write to its extents ask the controllers for a replacement at once.
 
+#include "net/rpc/rpc_server.h"
 #include "protocol/client_messages.h"
+#include "protocol/ownership_messages.h"
 #include "simulation/loaded_cluster.h"
 
 namespace evac::simulation::controller_overload_test {
@@ -177,6 +179,38 @@ TEST_F(ControllerOverloadTest, WriteWithoutAMajorityAsksForAReplacementEverLessO
     get_server(disks[0]).start_process();
     co_await write.join();
     co_return result.value_or(make_error(ErrorCode::timeout, "the write has not ended"));
+  });
+}
+
+TEST_F(ControllerOverloadTest, ShowOfAVolumeEndsWithItsCallersConnection) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const VolumeId volume =
+        EVAC_CO_TRY(co_await create_volume(client, "volume", 2048 * kBlockSize)).id;
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    size_t query_count = 0;
+    const std::string host = cluster.get_servers()[0].get_host();
+    const auto count_queries = [&](Network& network) -> Task<void> {
+      RpcServer server;
+      server.set_default_handler([&](Frame&, const RpcServer::Peer&) -> Task<Result<Encoder>> {
+        ++query_count;
+        co_await sleep_for(200ms);
+        co_return make_error(ErrorCode::io_error, "the server only counts requests");
+      });
+      server.start(*network.listen(SimulatedCluster::get_shard_address(host, 0)));
+      co_await sleep_for(1h);
+    };
+    const Machine slow_server(simulator, fabric, host, count_queries);
+    co_await sleep_for(kStartTime);
+    query_count = 0;
+    {
+      RpcClient connection(*client_network, cluster.get_controller_addresses()[0]);
+      EXPECT_FALSE(co_await run_with_timeout(500ms, connection.call(ShowVolumeRequest{volume})));
+    }
+    co_await sleep_for(300ms);
+    EXPECT_GT(std::exchange(query_count, 0), 0);
+    co_await sleep_for(2s);
+    EXPECT_EQ(query_count, 0);
+    co_return {};
   });
 }
 

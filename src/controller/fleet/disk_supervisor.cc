@@ -7,11 +7,13 @@
 namespace evac {
 namespace {
 
-constexpr size_t kSupervisedDisksPerRound = 1024;
+constexpr size_t kSupervisedDisksPerRound = 4096;
 
 constexpr size_t kMaximumEvents = 10000;
 /// The record of a disk and up to three events.
 constexpr size_t kChangesPerDisk = 4;
+/// These hold the disks of a rack, so that its loss or return takes one round trip to etcd.
+constexpr size_t kConcurrentDiskCommits = 16;
 
 /// A disk that is recorded as nearly full must free a quarter of its margin to lose that state.
 bool is_nearly_full(const FleetDisk& disk) {
@@ -28,34 +30,53 @@ class DiskSupervisor {
   Task<void> run() {
     for (bool is_backlogged = false;;) {
       if (!is_backlogged) co_await sleep_for(Fleet::kTickInterval);
-      Transaction transaction = co_await build_transaction();
-      is_backlogged = transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize;
-      if (transaction.changes.empty()) continue;
-      // A failed change is built again from the state that it then finds.
-      if (co_await controller_.cache.commit(std::move(transaction))) {
-        for (const EventRecord& event : pending_log_events_) {
-          log_message(LogLevel::info, "disk event: kind={} disk={} detail={}", event.kind,
-                      event.disk, event.message);
-        }
-      } else {
+      co_await build_batches();
+      if (batches_.back().transaction.changes.empty()) batches_.pop_back();
+      if (batches_.empty()) {
         is_backlogged = false;
+        continue;
       }
+      // A failed change is built again from the state that it then finds.
+      const Result<void> result =
+          co_await run_concurrently(batches_.size(), kConcurrentDiskCommits,
+                                    [&](size_t index) { return commit_batch(batches_[index]); });
+      is_backlogged = result && batches_.size() == kConcurrentDiskCommits;
     }
   }
 
  private:
-  Task<Transaction> build_transaction() {
-    const MapState& state = controller_.get_map();
+  struct Batch {
+    bool is_full() const {
+      return transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize;
+    }
+
     Transaction transaction;
-    pending_log_events_.clear();
-    countdown_.add_changes(state, transaction);
+    std::vector<EventRecord> log_events;
+  };
+
+  Task<Result<void>> commit_batch(Batch& batch) {
+    EVAC_CO_TRY(co_await controller_.cache.commit(std::move(batch.transaction)));
+    for (const EventRecord& event : batch.log_events) {
+      log_message(LogLevel::info, "disk event: kind={} disk={} detail={}", event.kind, event.disk,
+                  event.message);
+    }
+    co_return {};
+  }
+
+  Task<void> build_batches() {
+    const MapState& state = controller_.get_map();
+    batches_.assign(1, {});
+    countdown_.add_changes(state, batches_.back().transaction);
     // A restart of the controllers extends a grace period by up to this much.
     const Duration balance_step = std::max<Duration>(state.get_settings().grace_period / 10, 5s);
     LoopSlicer slicer(kSupervisedDisksPerRound);
     for (size_t index = 0; index < fleet_.get_disks().size(); ++index) {
       if (slicer.add_steps(1)) co_await yield_round();
       const FleetDisk& disk = fleet_.get_disks()[index];
-      if (transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize) break;
+      if (batches_.back().is_full()) {
+        if (batches_.size() == kConcurrentDiskCommits) break;
+        batches_.emplace_back();
+      }
       if (disk.record.is_lost()) continue;
       const bool is_fullness_outdated = is_nearly_full(disk) != disk.record.is_nearly_full;
       if (fleet_.is_writable(disk) && !is_fullness_outdated) continue;
@@ -70,20 +91,21 @@ class DiskSupervisor {
       if (events_.empty() && !is_fullness_outdated &&
           abs(record.absence_balance - disk.record.absence_balance) < balance_step)
         continue;
+      Transaction& transaction = batches_.back().transaction;
       add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
       transaction.changes.insert(transaction.changes.end(), events_.begin(), events_.end());
     }
+    Transaction& transaction = batches_.back().transaction;
     size_t event_count = state.get_events().size();
     for (auto event = state.get_events().begin();
          event_count-- > kMaximumEvents && transaction.changes.size() < Transaction::kMaximumSize;
          ++event) {
       add_guarded_change(transaction, state, {event->first});
     }
-    co_return transaction;
   }
 
   void add_event(const std::string& kind, const DiskRecord& record, const std::string& message) {
-    pending_log_events_.push_back({.kind = kind, .disk = record.id, .message = message});
+    batches_.back().log_events.push_back({.kind = kind, .disk = record.id, .message = message});
     events_.push_back(encode_event(kind, record.id, message));
   }
 
@@ -117,7 +139,7 @@ class DiskSupervisor {
   ControllerState& controller_;
   const Fleet& fleet_;
   std::vector<KeyValue> events_;
-  std::vector<EventRecord> pending_log_events_;
+  std::vector<Batch> batches_;
 };
 
 }  // namespace

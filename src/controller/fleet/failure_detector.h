@@ -22,6 +22,8 @@ class FailureDetector {
   bool is_isolated() const { return 2 * unheard_count_ > online_count_ || has_unknown_shard_; }
   /// True if this controller hears more disks than the leader has recorded as online.
   bool hears_more_than_leader() const { return heard_offline_count_ > unheard_count_; }
+  /// Of the disks that the map records as online.
+  size_t get_online_count() const { return online_count_; }
 
  private:
   size_t online_count_ = 0;

@@ -95,6 +95,16 @@ bool FailureDomains::update_disk(const DiskRecord& record) {
   return std::exchange(disks_[index], disk) != disk || has_moved;
 }
 
+std::vector<DiskId> FailureDomains::list_rack_disks(DiskId disk) const {
+  const uint32_t rack = get_location(disk).rack;
+  std::vector<DiskId> disks;
+  for (uint32_t number = 1; const Location& location : locations_) {
+    if (location.rack == rack) disks.push_back(DiskId{number});
+    ++number;
+  }
+  return disks;
+}
+
 void FailureDomains::update_groups() {
   count_disks();
   find_offline_racks();

@@ -65,6 +65,8 @@ class FailureDomains {
   void update_groups();
 
   const Location& get_location(DiskId disk) const { return locations_[get_index(disk)]; }
+  /// Returns all disks in the rack of `disk`, including the lost ones.
+  std::vector<DiskId> list_rack_disks(DiskId disk) const;
   const std::vector<Model>& get_models() const { return models_; }
   const std::vector<Batch>& get_batches() const { return batches_; }
   const Model& get_model(DiskId disk) const { return models_[get_location(disk).model]; }

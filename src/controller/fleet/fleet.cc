@@ -27,7 +27,7 @@ Fleet::Fleet(MapCache& cache) : cache_(cache) {
 
 Task<void> Fleet::run() {
   TaskScope assessment;
-  assessment.spawn(assess_disks());
+  assessment.spawn(assess_disks(), TaskPriority::normal);
   while (true) {
     const TimePoint tick_time = get_now() + kTickInterval;
     co_await sleep_until(tick_time);

@@ -42,7 +42,7 @@ void add_guarded_change(Transaction& transaction, const MapState& state, KeyValu
 
 Task<Result<Revision>> MapCache::run() {
   TaskScope follower;
-  follower.spawn(follow_store());
+  follower.spawn(follow_store(), TaskPriority::high);
   while (!outcome_ && !is_rolled_back()) co_await ended_.wait();
   if (outcome_) co_return *outcome_;
   follower.cancel_all();

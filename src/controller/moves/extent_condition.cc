@@ -18,9 +18,8 @@ constexpr uint8_t kSuspectSafety = 3;
 constexpr uint8_t kHealthySafety = 10;
 /// Two copies in one rack rank between a repair and a drain that each have two healthy copies.
 constexpr uint8_t kSharedRackSafety = 2 * kHealthySafety + 1;
-/// The ranks below are those of critical repairs, and the ranks above those of all other moves.
-constexpr uint8_t kCompletionRank = kHealthySafety + 1;
-static_assert(kCompletionRank + 1 + kReplicaCount * kHealthySafety < Urgency::kRankCount);
+static_assert(Urgency::kCompletionRank == kHealthySafety + 1);
+static_assert(Urgency::kCompletionRank + 1 + kReplicaCount * kHealthySafety < Urgency::kRankCount);
 
 template <typename Predicate>
 uint32_t count_disks(const Fleet& fleet, const ReplicaSet& disks, Predicate predicate) {
@@ -69,7 +68,7 @@ Urgency make_urgency(const Fleet& fleet, const ExtentEntry& entry, MoveKind kind
   if (absent_count > 1 || (absent_count == 1 && !is_safe)) {
     return {kind, safety, IoPriority::critical};
   }
-  const uint8_t rank = kCompletionRank + 1 + safety;
+  const uint8_t rank = Urgency::kCompletionRank + 1 + safety;
   if (kind == MoveKind::repair || absent_count > 0 || !is_safe)
     return {kind, rank, IoPriority::repair};
   const bool has_flagged_pair = count_disks(fleet, entry.current, is_flagged) > 1;
@@ -271,7 +270,7 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
       const bool can_share_with_drain = !settings.is_evacuation_paused &&
                                         !awaits_sweep(state, extent.volume) &&
                                         is_leaving_working_member(fleet, extent, entry);
-      return Urgency{MoveKind::completion, kCompletionRank,
+      return Urgency{MoveKind::completion, Urgency::kCompletionRank,
                      can_share_with_drain
                          ? make_urgency(fleet, entry, kind.value_or(MoveKind::drain)).priority
                          : IoPriority::repair};

@@ -24,6 +24,8 @@ constexpr bool is_planned(MoveKind kind) { return kind >= MoveKind::drain; }
 
 struct Urgency {
   static constexpr size_t kRankCount = 43;
+  /// The ranks below are those of critical repairs, and the ranks above those of all other moves.
+  static constexpr uint8_t kCompletionRank = 11;
 
   bool operator==(const Urgency&) const = default;
 

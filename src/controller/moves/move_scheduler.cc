@@ -28,6 +28,11 @@ constexpr double kAddedMovesPerDisk = 0.25;
 /// Smaller fleets ramp up like one of this size.
 constexpr size_t kMinimumRampDiskCount = 16;
 
+/// A rack's return makes thousands of completions due at once, and all of them synchronize its few
+/// servers, which the extents' writes then wait for. So this many start, and more each second.
+constexpr double kInitialCompletions = 512;
+constexpr double kAddedCompletions = 128;
+
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaximumRetryDelay = 2s;
 constexpr Duration kRetryDelayPerDeferral = 200us;
@@ -262,6 +267,9 @@ void MoveScheduler::update_ramp_limit() {
   const double seconds = to_seconds(get_now() - std::exchange(ramp_time_, get_now()));
   ramp_limit_ = std::min(ramp_limit_ + kAddedMovesPerDisk * disk_count * seconds,
                          static_cast<double>(moves_.size()) + kInitialMovesPerDisk * disk_count);
+  completion_limit_ = std::clamp(
+      completion_limit_ + kAddedCompletions * seconds, kInitialCompletions,
+      static_cast<double>(running_counts_[Urgency::kCompletionRank]) + kInitialCompletions);
 }
 
 bool MoveScheduler::exceeds_ramp_limit(Urgency urgency, size_t running_count) const {
@@ -276,11 +284,14 @@ void MoveScheduler::start_moves() {
   // Less urgent moves do not count toward the limit, so that a more urgent one never waits for
   // them.
   size_t running_count = 0;
+  bool has_pending_completions = false;
   for (size_t rank = 0; rank < Urgency::kRankCount; ++rank) {
     std::deque<ExtentId>& queue = queues_[rank];
     running_count += running_counts_[rank];
+    const bool is_completion = rank == Urgency::kCompletionRank;
     for (; !queue.empty() && running_count < move_limit_ &&
-           planning_counts_[rank] < kMaximumPlanningMoves;
+           planning_counts_[rank] < kMaximumPlanningMoves &&
+           (!is_completion || static_cast<double>(running_counts_[rank]) < completion_limit_);
          queue.pop_front()) {
       const ExtentId extent = queue.front();
       if (moves_.contains(extent)) continue;
@@ -288,12 +299,17 @@ void MoveScheduler::start_moves() {
       const std::optional<Urgency> urgency = classify(extent);
       if (!urgency || urgency->rank != rank) continue;
       if (exceeds_ramp_limit(*urgency, running_count)) return;
+      // A planned move leaves the reserve, which is the space that a completion can need.
+      if (has_pending_completions && !is_planned(urgency->kind)) return;
       if (!reachability_.admit_move(extent, urgency->kind)) continue;
       start_move(extent, *urgency);
       ++running_count;
     }
-    // Less urgent extents must not take the time or the space that these need.
-    if (!queue.empty() || planning_counts_[rank] > 0) return;
+    if (queue.empty() && planning_counts_[rank] == 0) continue;
+    // Less urgent extents must not take the time or the space that these need. But the clients of a
+    // large cluster cause completions all the time.
+    if (!is_completion) return;
+    has_pending_completions = true;
   }
 }
 

@@ -93,6 +93,8 @@ class MoveScheduler {
   /// A further limit for drains, which rises gradually.
   double ramp_limit_ = 0;
   TimePoint ramp_time_ = get_now();
+  /// Likewise for completions.
+  double completion_limit_ = 0;
   std::vector<ExtentId> ended_moves_;
   Signal progressed_;
   std::map<ExtentId, std::unique_ptr<RunningMove>> moves_;

@@ -20,7 +20,7 @@ namespace {
 
 /// Each changed disk takes one key for its record and one for its event.
 constexpr size_t kDisksPerTransaction = Transaction::kMaximumSize / 2;
-constexpr size_t kConcurrentScoreCommits = 4;
+constexpr size_t kConcurrentDiskChanges = 8;
 constexpr Duration kRemovalListingPeriod = 7 * 24h;
 
 Result<DiskRecord> find_disk(const MapState& state, DiskId id) {
@@ -47,6 +47,14 @@ void update_command_revision(const MapState& state, bool changes_value,
                              Revision& command_revision) {
   if (changes_value || command_revision < state.get_cluster()->revision_base) {
     command_revision = make_command_revision(state);
+  }
+}
+
+void add_disk_change(const MapState& state, const DiskRecord& record, const std::string& event,
+                     Transaction& transaction) {
+  add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+  if (!event.empty()) {
+    transaction.changes.push_back(encode_event(event, record.id, "by operator order"));
   }
 }
 
@@ -113,6 +121,36 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
                                                                                           : "";
   }
   return make_error(ErrorCode::invalid_argument, "unknown action={}", std::to_underlying(action));
+}
+
+/// Drains or undrains `disks`. Unlike a removal or a failure, that depends on no other disk, so the
+/// transactions run concurrently.
+Task<Result<void>> change_drain_causes(ControllerState& controller, const RpcServer::Peer& peer,
+                                       DiskAction action, std::vector<DiskId> disks) {
+  const auto add_changes = [&](const MapState& state, std::span<const DiskId> batch,
+                               Transaction& transaction) -> Result<void> {
+    for (const DiskId id : batch) {
+      DiskRecord record = EVAC_TRY(find_disk(state, id));
+      const std::string event = EVAC_TRY(apply_action(controller.fleet, state, action, record));
+      add_disk_change(state, record, event, transaction);
+    }
+    return {};
+  };
+  bool is_validated = false;
+  const auto commit_batch = [&](size_t batch_index) -> Task<Result<void>> {
+    const auto rest = std::span(disks).subspan(batch_index * kDisksPerTransaction);
+    EVAC_CO_TRY(co_await controller.update_map(
+        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          // A request with one invalid disk changes none.
+          if (Transaction unused; !is_validated) EVAC_TRY(add_changes(state, disks, unused));
+          is_validated = true;
+          return add_changes(state, rest.first(std::min(rest.size(), kDisksPerTransaction)),
+                             transaction);
+        }));
+    co_return {};
+  };
+  co_return co_await run_concurrently(divide_rounding_up(disks.size(), kDisksPerTransaction),
+                                      kConcurrentDiskChanges, commit_batch);
 }
 
 Result<void> check_log_dependents(const Fleet& fleet, const MapState& state,
@@ -191,7 +229,10 @@ Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisk
                            controller_.recovery.check_confirmed() &&
                            controller_.recovery.get_census().unknown_extent_count == 0;
   for (DiskSummary& disk : response.disks) disk.is_map_outdated = !is_reliable;
+  // At 12,000 disks, each of the three steps up to the encoding takes tens of milliseconds.
+  co_await yield_round();
   mark_reused_drives(response.disks);
+  co_await yield_round();
   if (!request.includes_log_devices) {
     std::erase_if(response.disks, [](const auto& disk) { return disk.record.is_log_device; });
   }
@@ -213,6 +254,11 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
                                                        const RpcServer::Peer& peer) {
   const std::set<DiskId> disks(request.disks.begin(), request.disks.end());
   std::set<DiskId> completed;
+  if (request.action == DiskAction::drain || request.action == DiskAction::undrain) {
+    EVAC_CO_TRY(co_await change_drain_causes(controller_, peer, request.action,
+                                             {disks.begin(), disks.end()}));
+    completed = disks;
+  }
   while (completed.size() < disks.size()) {
     std::vector<DiskId> batch;
     EVAC_CO_TRY(co_await controller_.update_map(
@@ -231,10 +277,7 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
                 EVAC_TRY(apply_action(controller_.fleet, state, request.action, record));
             if (transaction.conditions.size() == kDisksPerTransaction) continue;
             batch.push_back(id);
-            add_guarded_change(transaction, state, encode_record(make_disk_key(id), record));
-            if (!event.empty()) {
-              transaction.changes.push_back(encode_event(event, id, "by operator order"));
-            }
+            add_disk_change(state, record, event, transaction);
           }
           if (request.action == DiskAction::mark_failed && !request.is_forced &&
               completed.empty()) {
@@ -279,7 +322,7 @@ Task<Result<EmptyResponse>> AdminService::set_disk_risk(const SetDiskRiskRequest
   };
   EVAC_CO_TRY(
       co_await run_concurrently(divide_rounding_up(request.scores.size(), kDisksPerTransaction),
-                                kConcurrentScoreCommits, commit_batch));
+                                kConcurrentDiskChanges, commit_batch));
   std::vector<DiskId> disks(request.scores.size());
   std::ranges::transform(request.scores, disks.begin(), &ExternalRisk::disk);
   EVAC_CO_TRY(co_await confirm_stored_disks(controller_, disks));

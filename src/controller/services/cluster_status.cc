@@ -168,6 +168,7 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
 std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
                                          const std::vector<DiskId>& removed_disks) {
   std::vector<DiskSummary> summaries;
+  summaries.reserve(controller.fleet.get_disks().size());
   const MissingLogs missing_logs = list_missing_logs(controller.fleet);
   const LogDependents dependents(controller.fleet, controller.get_map());
   const std::set<DiskId> holders = list_needed_holders(controller.fleet, controller.get_map());

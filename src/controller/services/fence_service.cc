@@ -38,8 +38,10 @@ FenceService::FenceService(ControllerState& controller, const SessionTable& sess
 }
 
 Task<Result<ShowVolumeRequest::Response>> FenceService::show_volume(
-    const ShowVolumeRequest& request) {
+    const ShowVolumeRequest& request, const RpcServer::Peer& peer) {
+  set_task_priority(TaskPriority::low);
   EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(check_connected(*peer));
   ShowVolumeRequest::Response response{
       EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume)),
       sessions_.list_connections(request.volume)};
@@ -57,6 +59,7 @@ Task<Result<ShowVolumeRequest::Response>> FenceService::show_volume(
   EVAC_CO_TRY(co_await run_concurrently(
       controller_.get_map().get_extent_count(request.volume), kExtentsInParallel,
       [&](size_t index) -> Task<Result<void>> {
+        EVAC_CO_TRY(check_connected(*peer));
         const ExtentId extent{request.volume, static_cast<uint32_t>(index)};
         const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(extent));
         Result<uint64_t> size = co_await controller_.replicas.query_stored_size(extent, observed);

@@ -11,7 +11,8 @@ class FenceService {
   FenceService(ControllerState& controller, const SessionTable& sessions, RpcServer& server);
 
  private:
-  Task<Result<ShowVolumeRequest::Response>> show_volume(const ShowVolumeRequest& request);
+  Task<Result<ShowVolumeRequest::Response>> show_volume(const ShowVolumeRequest& request,
+                                                        const RpcServer::Peer& peer);
   Task<Result<FenceVolumeRequest::Response>> fence_volume(const FenceVolumeRequest& request,
                                                           const RpcServer::Peer& peer);
   Task<Result<EmptyResponse>> unfence_volume(const UnfenceVolumeRequest& request,

@@ -24,6 +24,19 @@ TEST_F(RemoteRunnerTest, ReturnsTheResultFromTheOtherThread) {
   EXPECT_TRUE(loop.run(runner.run_task(check_thread())));
 }
 
+TEST_F(RemoteRunnerTest, TaskKeepsThePriorityOfItsCaller) {
+  const auto get_priority = []() -> Task<TaskPriority> {
+    co_return Runtime::get_current().get_priority();
+  };
+  const auto call_with_priority = [&](TaskPriority priority) -> Task<TaskPriority> {
+    set_task_priority(priority);
+    co_return co_await runner.run_task(get_priority());
+  };
+  for (const TaskPriority priority : {TaskPriority::high, TaskPriority::low}) {
+    EXPECT_EQ(loop.run(call_with_priority(priority)), priority);
+  }
+}
+
 TEST_F(RemoteRunnerTest, CancellationDestroysTheTaskOnItsThread) {
   Signal started;
   std::promise<bool> destroyed;

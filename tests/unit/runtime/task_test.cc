@@ -129,6 +129,50 @@ TEST_F(TaskTest, SignalWaitReturnsPredicateAtDeadline) {
   EXPECT_EQ(notified, true);
 }
 
+TEST_F(TaskTest, TaskOfHigherPriorityResumesFirstAfterEverySuspension) {
+  Signal signal;
+  const auto record_wakeups = [&](int label) -> Task<void> {
+    co_await signal.wait();
+    events.push_back(label);
+    co_await sleep_for(1s);
+    events.push_back(label);
+  };
+  const auto spawn_child = [&]() -> Task<void> {
+    co_await yield_round();
+    scope.spawn(record_wakeups(1));
+  };
+  scope.spawn(record_wakeups(3), TaskPriority::low);
+  advance_time();
+  scope.spawn(record_wakeups(2));
+  advance_time();
+  scope.spawn(spawn_child(), TaskPriority::high);
+  advance_time();
+  signal.notify_all();
+  advance_time(1s);
+  EXPECT_THAT(events, ElementsAre(1, 2, 3, 1, 2, 3));
+}
+
+TEST_F(TaskTest, BacklogDelaysNoTimerOfHighPriorityAndStarvesNoLowPriority) {
+  constexpr int kBacklogSize = 10000;
+  const auto record_label = [&](int label) -> Task<void> {
+    events.push_back(label);
+    co_return;
+  };
+  const auto record_tick = [&]() -> Task<void> {
+    set_task_priority(TaskPriority::high);
+    co_await sleep_for(0s);
+    events.push_back(1);
+  };
+  scope.spawn(record_tick());
+  run_round();
+  for (int count = 0; count < kBacklogSize; ++count) scope.spawn(record_label(2));
+  scope.spawn(record_label(3), TaskPriority::low);
+  run_round();
+  ASSERT_LT(events.size(), kBacklogSize);
+  EXPECT_EQ(events.front(), 1);
+  EXPECT_EQ(events.back(), 3);
+}
+
 TEST_F(TaskTest, SemaphoreIsFifoAndClampsLargeRequests) {
   scope.spawn(hold_permit(3, 1));
   scope.spawn(hold_permit(100, 2));
