@@ -25,6 +25,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [The base of a partial write](partial-writes.md)
 - [Reclaiming trim records](version-floor.md)
 - [Shared volumes order their writes by reserved versions](reserved-versions.md)
+- [A replica needs a lease to accept a write with a `client` certificate](layer-leases.md)
 
 ### Sessions
 

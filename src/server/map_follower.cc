@@ -149,12 +149,16 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
   TimePoint next_health_time;
   std::string last_error;
   OmittedRecordFetcher omitted_records(controller);
+  const std::vector<RpcClient*>& controllers = shard.controllers.get_connections();
+  TimePoint& confirmation_time = shard.view_confirmation_times.at(
+      std::ranges::find(controllers, &controller) - controllers.begin());
   while (true) {
     const bool includes_health = get_now() >= next_health_time;
     if (includes_health) next_health_time = get_now() + kHealthInterval;
     HeartbeatRequest request = make_heartbeat(shard, includes_health);
     request.has_other_source = &controller != &shard.controllers.get_update_source();
     request.accepts_omitted_records = true;
+    const TimePoint send_time = get_now();
     auto outcome = co_await send_heartbeat(shard, controller, request);
     if (!outcome) continue;
     if (*outcome && (*outcome)->copies) {
@@ -178,6 +182,7 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
 
     const HeartbeatRequest::Response& update = **outcome;
     const auto& disks = shard.disks.get_hosted_disks();
+    if (update.revision <= shard.view.get_revision()) confirmation_time = send_time;
     // The update covers only the disks of the request, and the view must never move backward.
     if (update.revision < shard.view.get_revision() ||
         !std::ranges::equal(update.disks, disks, {}, &DiskInstruction::disk, &HostedDisk::id)) {
@@ -202,6 +207,7 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
       shard.addresses->add_batch(*request.address_cursor, update.addresses);
     }
     apply_map_update(shard, update);
+    confirmation_time = send_time;
   }
 }
 

@@ -30,6 +30,10 @@ struct ShardState {
   std::optional<AddressTable> addresses;
   const Uuid instance;
   ShardView view;
+  /// For each controller, the sending time of the latest heartbeat whose response the view
+  /// includes.
+  std::vector<TimePoint> view_confirmation_times =
+      std::vector(controllers.get_connections().size(), TimePoint::min());
   /// The volumes that had a reservation in the last record that the shard has received.
   std::set<VolumeId> reserved_volumes;
   ResolutionTiming resolution_timing;

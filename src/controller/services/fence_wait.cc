@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/heartbeat_timing.h"
+#include "protocol/layer_lease.h"
 
 namespace evac {
 namespace {
@@ -124,6 +125,28 @@ Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId 
                        "volume={} has been {}, but these unreachable servers can acknowledge the "
                        "writes or serve the reads of its open connections until they are back: {}",
                        volume, action, fmt::join(servers, ", "));
+}
+
+Task<Result<void>> confirm_seal(const ControllerState& controller, VolumeId volume) {
+  const Revision revision = controller.get_map().get_revision();
+  const std::vector<std::string> servers =
+      co_await wait_for_fence(controller, volume, revision, {}, kMajority);
+  if (!servers.empty()) {
+    co_return make_error(ErrorCode::io_error,
+                         "the snapshot of volume={} has been taken, but a `client` certificate can "
+                         "change it through these unreachable servers until they are back: {}",
+                         volume, fmt::join(servers, ", "));
+  }
+  const std::vector<SharedPage> pages = share_volume_pages(controller.get_map(), volume);
+  const std::vector<DiskId> members = list_members(controller.fleet, pages);
+  const auto is_lagging = [&](DiskId disk) {
+    return controller.fleet.get_disk(disk).session->revision < revision;
+  };
+  const TimePoint deadline = get_now() + kLayerLeaseExpiryDelay;
+  while (get_now() < deadline && std::ranges::any_of(members, is_lagging)) {
+    co_await sleep_for(kHeartbeatInterval);
+  }
+  co_return {};
 }
 
 }  // namespace evac

@@ -30,4 +30,8 @@ Task<Result<void>> confirm_fence(const ControllerState& controller, VolumeId vol
 Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,
                                     std::string action, std::vector<SharedPage> purged_pages = {});
 
+/// Waits until no member of `volume` has a layer lease that precedes the present revision. Fails
+/// with ErrorCode::io_error if two unreachable members can renew each other's.
+Task<Result<void>> confirm_seal(const ControllerState& controller, VolumeId volume);
+
 }  // namespace evac

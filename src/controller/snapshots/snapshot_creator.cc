@@ -3,6 +3,7 @@
 #include "config/units.h"
 #include "controller/map/volume_update.h"
 #include "controller/recovery/recovery_checks.h"
+#include "controller/services/fence_wait.h"
 #include "controller/services/record_wait.h"
 #include "controller/services/volume_usage_service.h"
 #include "controller/snapshots/snapshot_update.h"
@@ -195,6 +196,12 @@ Task<Result<CreateSnapshotRequest::Response>> create_snapshot(ControllerState& c
   EVAC_CO_TRY(co_await run_concurrently(members.size(), members.size(), [&](size_t index) {
     return confirm_stored_change(controller, members[index]);
   }));
+  // Without TLS, every writer is trusted.
+  if (peer && peer->identity) {
+    EVAC_CO_TRY(co_await run_concurrently(members.size(), members.size(), [&](size_t index) {
+      return confirm_seal(controller, members[index]);
+    }));
+  }
   co_return response;
 }
 

@@ -7,6 +7,13 @@ Version get_write_fence(const HostedDisk& disk, const Replica& replica) {
   return std::max(replica.entry.fence.version, disk.store->get_version_floor(replica.extent));
 }
 
+std::unexpected<Error> make_sealed_layer_error(VolumeId volume, Layer layer) {
+  return make_error(
+      ErrorCode::fenced,
+      "write refused: layer={} belongs to a snapshot of volume={}; reconnect to write", layer,
+      volume);
+}
+
 Result<void> WriteRules::check_admission() const {
   EVAC_TRY(check_generation());
   EVAC_TRY(check_write_fence());
@@ -55,10 +62,7 @@ Result<void> WriteRules::check_version_order() const {
 /// Only a delayed repetition of an acknowledged write, or a restored client, has a sealed layer.
 Result<void> WriteRules::check_layer() const {
   if (!shard.view.get_layers(replica.extent.volume).is_sealed(request.block.layer)) return {};
-  return make_error(
-      ErrorCode::fenced,
-      "write refused: layer={} belongs to a snapshot of volume={}; reconnect to write",
-      request.block.layer, replica.extent.volume);
+  return make_sealed_layer_error(replica.extent.volume, request.block.layer);
 }
 
 }  // namespace evac

@@ -7,6 +7,8 @@ namespace evac {
 /// Returns the highest version that the replica refuses from a client.
 Version get_write_fence(const HostedDisk& disk, const Replica& replica);
 
+std::unexpected<Error> make_sealed_layer_error(VolumeId volume, Layer layer);
+
 /// The reasons, other than its epoch, for which a replica refuses a write; see
 /// docs/design/protocol.md.
 struct WriteRules {

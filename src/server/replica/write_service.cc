@@ -40,7 +40,7 @@ Task<Result<WriteBlockRequest::Response>> WriteService::write_blocks(
                               kMaximumRangeBlocks));
   for (const WriteBlockRequest& request : writes) {
     if (!is_untrusted_writer(peer) || target.is_stale()) break;
-    EVAC_CO_TRY(co_await check_writer(shard_.view, peer, request));
+    EVAC_CO_TRY(co_await check_writer(target, peer, request));
   }
   if (target.is_stale()) co_return WriteBlockRequest::Response{target.make_status()};
   std::vector<Block> blocks;

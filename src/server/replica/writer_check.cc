@@ -2,6 +2,7 @@
 
 #include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
+#include "server/replica/layer_check.h"
 
 namespace evac {
 namespace {
@@ -35,19 +36,19 @@ Task<Result<void>> confirm_generation(ShardView& view, VolumeId volume, Generati
   }
 }
 
-Task<Result<void>> check_writer(ShardView& view, const RpcPeer& peer,
+Task<Result<void>> check_writer(const RequestTarget& target, const RpcPeer& peer,
                                 const WriteBlockRequest& request) {
+  ShardView& view = target.shard->view;
   const VolumeId id = request.header.extent.volume;
   const Generation generation = request.header.generation;
   EVAC_CO_TRY(co_await confirm_generation(view, id, generation));
   if (view.find_ownership(id) == nullptr) co_return {};
-  // The records of layers that no snapshot has opened would never be reclaimed.
-  if (generation == view.find_ownership(id)->generation &&
-      !co_await view.wait_for_layer(id, request.block.layer)) {
-    co_return make_error(ErrorCode::unavailable, "map revision={} lacks layer={} of volume={}",
-                         view.get_revision(), request.block.layer, id);
+  if (generation == view.find_ownership(id)->generation && !target.is_stale()) {
+    EVAC_CO_TRY(co_await check_open_layer(target, request.block.layer));
   }
   const VolumeOwnership* volume = view.find_ownership(id);
+  // The replica was dropped during the wait.
+  if (volume == nullptr) co_return make_error(ErrorCode::retry, "volume={} has no record", id);
   const Generation major{request.block.version.major};
   const bool is_valid = !volume->is_shared && may_write(*volume, peer) && major == generation &&
                         generation != Generation::none;
