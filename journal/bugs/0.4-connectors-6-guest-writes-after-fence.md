@@ -12,5 +12,9 @@
 
 **Cost.** Options that were printed before the fence of a volume without an owner no longer write.
 
-**Still open.** `volume revert` succeeds beneath such a guest, which can then read the reverted blocks but not write. Passing the ownership to the destination at the source's release
-would end that, but a cancelled destination sends no release, so its dead host would own the volume for 60 s.
+**The same cause elsewhere.** `volume revert`, `delete`, `rename` and `mirror demote` succeeded beneath such a guest. The record now lists the standbys, which those commands treat as owners
+(`LiveMigrationTest.RevertAndDeletionWait*`). A killed destination needs a fence before them. Two options were rejected. Passing the ownership on at the source's release lets the dead host of a
+cancelled destination keep other writers out for 60 s. The controllers' session reports are missing after a restart and in a partition.
+
+**During the upgrade,** the new command reported a fence that a controller of 0.4 had not made. The response now says whether the controller ends all sessions, and the command fails otherwise
+(`test_fence_without_owner_fails_at_a_controller_of_0_4`).

@@ -45,8 +45,8 @@ std::optional<Generation> SessionStateMachine::get_write_generation() const {
 }
 
 bool SessionStateMachine::needs_release(const VolumeRecord& volume) const {
-  return state_ != State::disconnected &&
-         (has_requested_claim_ || volume.sessions.last_writer == token_.id);
+  return state_ != State::disconnected && (has_requested_claim_ || state_ == State::standby ||
+                                           volume.sessions.last_writer == token_.id);
 }
 
 ReadView SessionStateMachine::make_read_view(const VolumeRecord& volume,

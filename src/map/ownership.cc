@@ -69,6 +69,7 @@ class OwnershipMachine {
     }
     if (is_successor && !is_contended) {
       supersede_standbys();
+      record_standby(session);
       return {SessionOutcome::standby};
     }
     if (event.observed_generation != volume_.generation) return {SessionOutcome::superseded};
@@ -98,6 +99,7 @@ class OwnershipMachine {
     state_.last_writer_activation = session.activation_id;
     state_.challenge = Revision::none;
     raise_claim();
+    erase_standbys(session.token.id);
     return {};
   }
 
@@ -116,6 +118,10 @@ class OwnershipMachine {
   }
 
   OwnershipDecision operator()(const ReleaseEvent& event) {
+    std::erase_if(state_.standbys, [&](const Standby& standby) {
+      return standby.activation_id == event.session.activation_id &&
+             standby.token.id == event.session.token.id;
+    });
     if (is_activated(event.session)) {
       // On a settled volume, this makes the writer's versions known as saved.
       if (state_.writer) raise_generation(event.has_unknown_write);
@@ -195,6 +201,20 @@ class OwnershipMachine {
     state_.contender_generation = get_successor(state_.contender_generation);
   }
 
+  /// Erases the standby of `token`, and those that can no longer write.
+  void erase_standbys(TokenId token) {
+    std::erase_if(state_.standbys, [&](const Standby& standby) {
+      return standby.token.id == token || !is_eligible(volume_, standby.token);
+    });
+  }
+
+  void record_standby(const SessionIdentity& session) {
+    erase_standbys(session.token.id);
+    std::vector<Standby>& standbys = state_.standbys;
+    if (standbys.size() >= kMaximumStandbyCount) standbys.erase(standbys.begin());
+    standbys.push_back({session.activation_id, session.token, session.client});
+  }
+
   void record_contender(const SessionIdentity& session) {
     supersede_standbys();
     if (session.client != state_.last_owner) return;
@@ -241,6 +261,7 @@ class OwnershipMachine {
     state_.last_owner.clear();
     state_.last_writer_activation = {};
     state_.challenge = Revision::none;
+    state_.standbys.clear();
     raise_claim();
   }
 
@@ -265,10 +286,19 @@ bool is_fenced_client(const VolumeRecord& volume, const std::string& client) {
 }
 
 Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy) {
-  if (!volume.has_owner()) return {};
-  return make_error(ErrorCode::fenced,
-                    "volume '{}' is in use by its owner {}; disconnect it, or {}", volume.name,
-                    volume.owner, remedy);
+  if (volume.has_owner()) {
+    return make_error(ErrorCode::fenced,
+                      "volume '{}' is in use by its owner {}; disconnect it, or {}", volume.name,
+                      volume.owner, remedy);
+  }
+  for (const Standby& standby : volume.sessions.standbys) {
+    if (!is_eligible(volume, standby.token)) continue;
+    return make_error(ErrorCode::fenced,
+                      "volume '{}' is in use by {}, the destination of a live migration; "
+                      "disconnect it, or {}",
+                      volume.name, standby.client, remedy);
+  }
+  return {};
 }
 
 std::string describe_refusal(const VolumeRecord& volume, const std::string& client) {

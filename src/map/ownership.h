@@ -20,7 +20,7 @@ SessionPhase get_session_phase(const VolumeRecord& volume);
 /// True if the session of `activation_id` may adopt the generation of `volume`.
 bool has_activation(const VolumeRecord& volume, Uuid activation_id);
 bool is_fenced_client(const VolumeRecord& volume, const std::string& client);
-/// Fails if `volume` has an owner, with a message that ends with `remedy`.
+/// Fails if `volume` has an owner or an eligible standby, with a message that ends with `remedy`.
 Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy);
 /// Returns the error message for the writes of a session of `client` that must not write.
 std::string describe_refusal(const VolumeRecord& volume, const std::string& client);

@@ -18,6 +18,7 @@ inline constexpr Generation kInitialClaim{1};
 inline constexpr TokenId kMigratedWriterToken{UINT64_MAX};
 inline constexpr size_t kMaximumPredecessorCount = 2;
 inline constexpr size_t kMaximumOwnerTokenCount = 8;
+inline constexpr size_t kMaximumStandbyCount = 8;
 
 /// Identifies a session, which is one cache of a volume's blocks, across its connections.
 struct SessionToken {
@@ -39,6 +40,16 @@ struct Activation {
   /// Random, and chosen by the session.
   Uuid id;
   TokenId token = TokenId::none;
+  /// Has the form of VolumeRecord::owner.
+  std::string client;
+};
+
+/// The open of the destination of a live migration, which has not claimed the volume.
+struct Standby {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  Uuid activation_id;
+  SessionToken token;
   /// Has the form of VolumeRecord::owner.
   std::string client;
 };
@@ -84,6 +95,9 @@ struct SessionState {
   /// The latest generation under which a writer may send. A snapshot waits for the writer's report
   /// while this is the volume's generation.
   Generation claimed_generation = Generation::none;
+  /// The latest one of each token, until its claim or release; oldest first. Its guest can be
+  /// running while the token is eligible, also after the source has released the volume.
+  std::vector<Standby> standbys;
   UnknownFields unknown_fields;
 };
 

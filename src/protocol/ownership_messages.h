@@ -225,6 +225,9 @@ struct FenceVolumeRequest {
 
     /// If there are any, they may not know of the fence, and can together acknowledge a write.
     std::vector<std::string> unreachable_servers;
+    /// False from a controller of release 0.4, which fences nothing in an ordinary volume without
+    /// an owner.
+    bool ends_all_sessions = false;
   };
 
   VolumeId volume = VolumeId::none;

@@ -55,6 +55,16 @@ def test_crashed_cluster_of_0_4_opens_with_snapshots_and_unreplayed_logs(start_c
     assert_three_copies(cluster)
 
 
+def test_fence_without_owner_fails_at_a_controller_of_0_4(start_cluster):
+    with use_previous_release(FORMAT_4_BINARY):
+        cluster = start_cluster()
+    cluster.run("volume", "create", "scans", "--size", "1MiB")
+    assert "nothing was fenced" in get_error(cluster, "volume", "fence", "scans")
+    for name in cluster.list_process_names("controller"):
+        restart_process(cluster, name)
+    cluster.run("volume", "fence", "scans")
+
+
 def test_wait_names_the_process_that_has_not_returned(cluster):
     for name in ("controller-1", "storage-1"):
         process = cluster.get_process(name)

@@ -1,5 +1,8 @@
 // A live migration moves a guest and its cache to a qemu whose token succeeds that of the source.
 
+#include "client/volume_transfer.h"
+#include "map/ownership.h"
+#include "protocol/snapshot_messages.h"
 #include "simulation/scripted_gateways.h"
 
 namespace evac::simulation::live_migration_test {
@@ -53,7 +56,8 @@ TEST_F(LiveMigrationTest, CancellationBeforeTheFirstWriteLeavesTheSourceUntouche
       EXPECT_EQ(co_await read_block(destination), 1);
       if (is_closed) co_await destination->close();
     }
-    // Only a standby depends on this field.
+    // Only a standby depends on these fields.
+    expected_record.sessions.standbys = get_record().sessions.standbys;
     expected_record.sessions.contender_generation = get_record().sessions.contender_generation;
     EXPECT_EQ(encode_value(get_record()), encode_value(expected_record));
     co_return co_await source->write(0, make_block(2));
@@ -73,6 +77,34 @@ TEST_F(LiveMigrationTest, FenceStopsADestinationWhoseSourceHasReleasedTheVolume)
     const Connection replacement = co_await connect(gateway, "c");
     EXPECT_THAT(co_await get_refusal(destination), HasSubstr("was fenced"));
     co_return co_await replacement->write(0, make_block(2));
+  });
+}
+
+TEST_F(LiveMigrationTest, RevertAndDeletionWaitForTheCloseOrFenceOfADestination) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    constexpr Uuid kSnapshot{1, 1};
+    ControllerClient& controllers = gateway.get_controllers();
+    EVAC_CO_TRY(co_await controllers.call(CreateSnapshotRequest{"volume", "monday", kSnapshot}));
+    for (const bool is_fenced : {false, true}) {
+      const OpenOptions source_run = make_run_options();
+      const Connection source = co_await connect_run(gateway, source_run);
+      EVAC_CO_TRY(co_await source->write(0, make_block(1)));
+      const Connection destination =
+          co_await connect_run(other, make_successor_options(source_run, "b"));
+      co_await source->close();
+      const auto revert =
+          co_await controllers.call(make_transfer_request(get_record(), {.source = kSnapshot}));
+      EXPECT_THAT(revert ? "" : revert.error().message, HasSubstr("in use by b"));
+      const auto deletion = co_await controllers.call(DeleteVolumeRequest{extent.volume});
+      EXPECT_THAT(deletion ? "" : deletion.error().message, HasSubstr("in use by b"));
+      if (is_fenced) {
+        co_await fence_volume(gateway);
+      } else {
+        co_await destination->close();
+      }
+      EVAC_CO_TRY(check_no_owner(get_record(), ""));
+    }
+    co_return {};
   });
 }
 

@@ -107,7 +107,7 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
   }
   // A purged volume has no entries, although lagging servers can still serve it.
   EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume));
-  co_return FenceVolumeRequest::Response{std::move(servers)};
+  co_return FenceVolumeRequest::Response{std::move(servers), true};
 }
 
 Task<void> FenceService::wait_for_writers(VolumeId id) const {

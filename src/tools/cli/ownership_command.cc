@@ -80,6 +80,12 @@ Result<void> fence_volume(Invocation& invocation, ClusterSession& session,
   const auto response = EVAC_TRY(session.call_controller(
       FenceVolumeRequest{volume.id, listing.revision, volume.owner, make_reference(volume)},
       kRequestTimeout));
+  if (!response.ends_all_sessions && !volume.has_owner() && !volume.is_shared) {
+    return make_error(ErrorCode::unavailable,
+                      "nothing was fenced: volume '{}' has no owner, and the controller runs "
+                      "release 0.4; upgrade the controllers, and repeat the command",
+                      volume.name);
+  }
   if (!response.unreachable_servers.empty()) {
     return make_error(ErrorCode::unavailable,
                       "the fence of volume '{}' is recorded, but these unreachable servers can "
