@@ -13,5 +13,4 @@ read quorum of that extent knows the mark. Any two such quorums intersect.
 
 **Cost.** A tagged field, and one round trip for each transfer. A transfer waits while two replicas of the first extent have no controller.
 
-**Still open.** J19, the former size after a growth, has the same shape. But the commit of a growth publishes the size at once, so the same rule needs a growth
-in two commits, which would wait during an outage of two servers.
+[J19](0.4-J19-former-size-in-a-partition.md), the former size after a growth, had the same shape.

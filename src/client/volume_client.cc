@@ -142,9 +142,9 @@ struct VolumeClient::State {
 
   /// Asks a read quorum of the first extent whether the volume cached for `name` still has it. No
   /// other volume gets the name while such a quorum can be unaware of its release. Also learns of
-  /// growth. Returns true if the volume has become partial since its record was cached; a transfer
-  /// writes only once every such quorum knows that.
-  Task<Result<bool>> confirm_name(const std::string& name) {
+  /// growth. With `needs_head`, it fails if the volume has become partial since its record was
+  /// cached, or can have grown further; both begin only once every such quorum knows of them.
+  Task<Result<void>> confirm_name(const std::string& name, bool needs_head) {
     const VolumeKey key = volume_keys.at(name);
     const std::shared_ptr<CachedVolume> volume = volumes.at(key).cached;
     const Result<ObservedSize> observed = co_await run_with_timeout(
@@ -152,8 +152,16 @@ struct VolumeClient::State {
         volume->get_blocks().query_volume_size(volume->get_record().size_bytes));
     if (observed && volume_keys.contains(name) && volume_keys.at(name) == key) {
       volume->raise_size(observed->size_bytes);
-      co_return !volume->get_record().transfer &&
-          observed->partial_revision >= volume->get_revision();
+      const VolumeRecord& record = volume->get_record();
+      const bool is_partial =
+          !record.transfer && observed->partial_revision >= volume->get_revision();
+      const bool is_growing = observed->revision >= volume->get_revision()
+                                  ? observed->is_growing
+                                  : record.growth_revision != Revision::none;
+      if (!needs_head || (!is_partial && !is_growing)) co_return {};
+      co_return make_error(ErrorCode::unavailable,
+                           "opening volume '{}' needs a controller: its replicas have it as {}",
+                           name, is_partial ? "partial" : "growing");
     }
     co_return make_error(ErrorCode::unavailable, "opening volume '{}' needs a controller: {}", name,
                          (observed ? make_lost_name_error(name) : observed.error()).message);
@@ -412,11 +420,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     if (response.error().code == ErrorCode::not_found) state_->volume_keys.erase(name);
     co_return std::unexpected(response.error());
   } else {
-    if (EVAC_CO_TRY(co_await state_->confirm_name(name)) && path.snapshot_name.empty()) {
-      co_return make_error(
-          ErrorCode::unavailable,
-          "opening volume '{}' needs a controller: its replicas have it as partial", name);
-    }
+    EVAC_CO_TRY(co_await state_->confirm_name(name, path.snapshot_name.empty()));
     options.is_read_only |= state_->readers.contains(options.client);
   }
 

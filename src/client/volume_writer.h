@@ -109,6 +109,9 @@ class VolumeWriter {
   Task<Result<void>> send_batch(uint64_t block_number, Batch& batch);
   /// Sends the batch under one version of `generation`. ErrorCode::fenced if that has ended.
   Task<Result<void>> send_version(uint64_t block_number, Batch& batch, Generation generation);
+  /// Replaces a batch that only some members had space for with the former contents. Returns
+  /// `refusal` only if the batch can no longer take effect.
+  Task<Error> undo_batch(uint64_t block_number, Batch& batch, Error refusal);
   /// Returns true if the replicas have decided every block of a fenced batch without it.
   Task<bool> is_batch_discarded(uint64_t block_number, const Batch& batch);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch,

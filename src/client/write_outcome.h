@@ -22,6 +22,13 @@ inline std::unexpected<Error> make_unknown_outcome(const Error& cause) {
                     cause.message);
 }
 
+/// Replaces the ErrorCode::no_space of `cause`, which tells the caller that the data is not stored.
+inline std::unexpected<Error> make_partial_refusal(const Error& cause) {
+  return make_error(ErrorCode::io_error,
+                    "only some replicas have refused the write, so it can take effect: {}",
+                    cause.message);
+}
+
 /// The write is saved.
 struct WriteAcknowledged {};
 /// The write never takes effect.
@@ -31,6 +38,8 @@ struct WriteRejected {
 /// A replica can hold the write, or still receive it.
 struct WriteOutcomeUnknown {
   Error cause;
+  /// A member has had no space for the data, which another one can have stored.
+  bool is_partly_refused = false;
 };
 using WriteOutcome = std::variant<WriteAcknowledged, WriteRejected, WriteOutcomeUnknown>;
 

@@ -115,6 +115,9 @@ struct VolumeRecord {
   std::optional<VolumeTransfer> transfer;
   MirrorState mirror;
   VolumeSettings settings;
+  /// Identifies the announcement of a growth, or is Revision::none. The size rises only once every
+  /// read quorum of the first extent knows of it.
+  Revision growth_revision = Revision::none;
 
   VolumeRebuilds rebuilds;
   Format3Ownership format3;
@@ -134,7 +137,7 @@ struct VolumeRecord {
         volume.rebuilds.earlier_origins, old.host_cache_history, volume.rebuilds.preceding_claim,
         volume.fences.addition_revision, volume.fences.removal_revision, volume.sessions,
         volume.layers, volume.extent_size_shift, volume.snapshots, volume.transfer, volume.mirror,
-        volume.settings, volume.unknown_fields);
+        volume.settings, volume.growth_revision, volume.unknown_fields);
   }
 };
 

@@ -78,7 +78,8 @@ void ShardView::adopt_volume(const VolumeRecord& volume, std::string record) {
                             volume.owner,
                             volume.fences.owners,
                             is_activated ? sessions.activation->client : "",
-                            volume.transfer.has_value()};
+                            volume.transfer.has_value(),
+                            volume.growth_revision != Revision::none};
   volume_names_[volume.id] = volume.get_served_name();
   volume_records_[volume.id] = std::move(record);
   volume_sizes_[volume.id] = {volume.size_bytes, volume.is_layout_unknown

@@ -17,6 +17,7 @@ struct VolumeOwnership {
   /// The client of an activation that has not claimed, or empty.
   std::string activated_client;
   bool is_partial = false;
+  bool is_growing = false;
 };
 
 /// A shard's view of the part of the map that is not specific to a disk.

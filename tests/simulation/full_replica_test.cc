@@ -4,6 +4,7 @@
 #include "protocol/disk_directory.h"
 #include "protocol/lease_messages.h"
 #include "protocol/range_messages.h"
+#include "protocol/snapshot_messages.h"
 #include "simulation/scripted_extent.h"
 #include "tools/fsck/cluster_check.h"
 
@@ -67,12 +68,39 @@ class FullReplicaTest : public ScriptedExtentTest {
     co_return volume;
   }
 
-  /// Writes a new block without a lease, like a client whose disks have filled their whole margin
-  /// since their last answer.
-  Task<void> write_without_lease(VolumeClient& client, Volume& volume, uint64_t index) {
+  /// Fills blocks with 2 without a lease, like a client whose disks have filled their whole margin
+  /// since their last answer, and expects an error with `expected_code`.
+  Task<void> write_without_lease(VolumeClient& client, Volume& volume, uint64_t index,
+                                 uint32_t block_count = 1,
+                                 ErrorCode expected_code = ErrorCode::no_space) {
     for (const DiskId disk : entry.current) client.get_directory().record_fullness(disk, false);
-    const Result<void> result = co_await volume.write(index * kBlockSize, make_block(2));
-    EXPECT_TRUE(!result && result.error().code == ErrorCode::no_space);
+    const Buffer data = Buffer::allocate(block_count * kBlockSize);
+    std::ranges::fill_n(data.data(), block_count * kBlockSize, std::byte{2});
+    const Result<void> result = co_await volume.write(index * kBlockSize, data);
+    EXPECT_TRUE(!result && result.error().code == expected_code);
+  }
+
+  /// Sends a new block to all members, like a client that ends before it undoes the write. Its
+  /// version follows those of fill_disks.
+  Task<void> send_refused_write(VolumeClient& client, uint32_t index) {
+    const Generation generation = map.find_volume(extent.volume)->generation;
+    Block block{.index = index,
+                .version = Version::make_exclusive(generation, kFittingBlockCount + 1),
+                .data = make_block(2)};
+    set_checksums(block);
+    for (const DiskId disk : entry.current) {
+      const auto response =
+          co_await call_replica(client, disk, generation, WriteBlockRequest{.block = block});
+      EXPECT_EQ(response.has_value(), get_image(disk).size_bytes > 64 * kMiB);
+    }
+  }
+
+  Task<Result<void>> take_snapshot(VolumeClient& client) {
+    CreateSnapshotRequest request{"volume", "monday", {1, 1}};
+    request.options.allows_thin = true;
+    EVAC_CO_TRY(co_await client.get_controllers().call(request, 1min));
+    co_await sleep_for(kStartTime);
+    co_return {};
   }
 
   /// Only the large disk stores these writes. Returns the writer, which stays the owner while it is
@@ -82,7 +110,7 @@ class FullReplicaTest : public ScriptedExtentTest {
     std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
     TaskScope writes;
     for (uint32_t position = 0; position < block_count; ++position) {
-      writes.spawn(write_without_lease(client, *volume, kFittingBlockCount + position));
+      writes.spawn(send_refused_write(client, kFittingBlockCount + position));
       co_await sleep_for(5ms);
     }
     co_await writes.join();
@@ -199,13 +227,77 @@ TEST_F(FullReplicaTest, BlockThatEveryMemberHasRefusedIsReadWithoutABarrier) {
   });
 }
 
+TEST_F(FullReplicaTest, RunThatTwoMembersHaveStoredIsUndone) {
+  cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    // The full disk has space for the overwrite and for one of the two new blocks.
+    constexpr uint64_t kIndex = kFittingBlockCount - kMaximumRangeBlocks;
+    EVAC_CO_TRY(co_await volume->write_zeroes((kIndex + 1) * kBlockSize, 2 * kBlockSize));
+    EVAC_CO_TRY(co_await volume->write(kFittingBlockCount * kBlockSize, make_block(kValue)));
+    co_await sleep_for(kStartTime);
+    co_await write_without_lease(client, *volume, kIndex, 3);
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * (kFittingBlockCount - 1));
+    for (uint64_t position = 0; position < 3; ++position) {
+      EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex + position)),
+                position == 0 ? kValue : 0);
+    }
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, BlockThatOneMemberHasStoredIsReadAfterABarrier) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const auto volume = EVAC_CO_TRY(co_await create_refused_writes(client, 1));
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    // The former contents would need space in the new layer too.
+    EVAC_CO_TRY(co_await take_snapshot(client));
+    co_await write_without_lease(client, *volume, 0, 1, ErrorCode::io_error);
     const Generation generation = map.find_volume(extent.volume)->generation;
-    EVAC_CO_TRY(co_await volume->read(kFittingBlockCount * kBlockSize, kBlockSize));
+    EVAC_CO_TRY(co_await volume->read(0, kBlockSize));
     EXPECT_GT(map.find_volume(extent.volume)->generation, generation);
     co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, SharedWriteThatOneMemberHasStoredHasAnUnknownOutcome) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await open_empty_volume(client, /*is_shared=*/true));
+    EVAC_CO_TRY(co_await write_blocks(*volume, 0));
+    const Result<void> leased =
+        co_await volume->write(kFittingBlockCount * kBlockSize, make_block(2));
+    EXPECT_TRUE(!leased && leased.error().code == ErrorCode::no_space);
+    // The responses to the reservation of a version would restore the flags.
+    TaskScope resets;
+    const auto reset_fullness = [&]() -> Task<void> {
+      for (const TimePoint deadline = get_now() + 5ms; get_now() < deadline;
+           co_await sleep_for(1us)) {
+        for (const DiskId disk : entry.current) client.get_directory().record_fullness(disk, false);
+      }
+    };
+    resets.spawn(reset_fullness());
+    co_await write_without_lease(client, *volume, kFittingBlockCount, 1, ErrorCode::io_error);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, ReservationLeasesNoSpaceForAVersionThatASnapshotRetains) {
+  cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const CreateVolumeRequest request{
+        .name = "volume", .size_bytes = 4 * kBlockSize, .is_reserved = true};
+    extent = {EVAC_CO_TRY(co_await client.get_controllers().call(request)).id, 0};
+    entry = *map.find_entry(extent);
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(kValue)));
+    EVAC_CO_TRY(co_await take_snapshot(client));
+    EVAC_CO_TRY(co_await create_volume(client, "filler", kBlockCount * kBlockSize));
+    const auto filler = EVAC_CO_TRY(co_await client.open_volume("filler"));
+    EXPECT_LT(EVAC_CO_TRY(co_await write_burst(*filler, 0, kFittingBlockCount)),
+              kFittingBlockCount);
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, 0, 1)), 0);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    co_return co_await volume->write(kBlockSize, make_block(kValue));
   });
 }
 
@@ -282,7 +374,7 @@ TEST_F(FullReplicaTest, CheckCompletesARefusedWriteThatAMajorityHolds) {
   cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
-    co_await write_without_lease(client, *volume, kFittingBlockCount);
+    co_await send_refused_write(client, kFittingBlockCount);
     const ClusterCheckReport report =
         EVAC_CO_TRY(co_await check_cluster(client.get_controllers(), client.get_connections()));
     EXPECT_EQ(report.blocks_completed, 1);
@@ -408,7 +500,8 @@ TEST_F(FullReplicaTest, PartialTrimNeedsNoSpaceAfterWriteThatNoReplicaStored) {
 
 TEST_F(FullReplicaTest, PartialTrimReplacesFailedWriteThatOneReplicaStored) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client, 1));
+    const auto writer = EVAC_CO_TRY(co_await fill_disks(client));
+    co_await write_without_lease(client, *writer, kFittingBlockCount);
     EVAC_CO_TRY(co_await writer->write_zeroes(0, kBlockSize));
     EVAC_CO_TRY(co_await writer->write_zeroes(kFittingBlockCount * kBlockSize, kPageSize));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 0);

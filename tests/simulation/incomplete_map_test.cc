@@ -102,7 +102,7 @@ class IncompleteMapTest : public MapRecoveryTest {
     std::vector<Machine*> holders = list_other_servers(members_);
     for (Machine* server : members_) server->stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
-    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
+    EVAC_CO_TRY(co_await force_growth(volume_id_, 2 * kExtentSize));
     EVAC_CO_TRY(co_await write_replicas(holders, {volume_id_, 1}, 0));
     EVAC_CO_TRY(co_await rebuild_from(members_));
     co_return holders;

@@ -132,6 +132,18 @@ class MapRecoveryTest : public RecoveryFixture {
     co_return co_await store->commit({.changes = {std::move(change)}});
   }
 
+  /// Grows a volume without two members of its first extent, as release 0.4 does. The refused
+  /// request creates the entries.
+  Task<Result<void>> force_growth(VolumeId id, uint64_t size_bytes) {
+    EXPECT_FALSE(co_await call_controller(GrowVolumeRequest{id, size_bytes}, 3s));
+    co_await sleep_for(kStartTime);
+    VolumeRecord volume = *load_map().find_volume(id);
+    volume.size_bytes = size_bytes;
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+
   Task<Result<EmptyResponse>> purge_volume(VolumeId id) {
     return call_controller(DeleteVolumeRequest{.volume = id, .is_forced = true, .is_purge = true});
   }

@@ -1,11 +1,14 @@
 #include "controller/services/volume_service.h"
 
+#include <set>
+
 #include "config/units.h"
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
 #include "controller/moves/extent_size.h"
 #include "controller/moves/volume_placement.h"
 #include "controller/recovery/recovery_checks.h"
+#include "controller/services/growth_announcement.h"
 #include "controller/services/record_wait.h"
 #include "controller/services/released_names.h"
 #include "controller/services/tenant_quota.h"
@@ -328,9 +331,17 @@ Task<Result<VolumeRecord>> VolumeService::extend_volume(
     if (needs_reservation(stored)) {
       EVAC_CO_TRY(co_await raise_reservation(controller_, peer, id, reference, size_bytes, true));
     }
+    std::optional<Revision> announcement;
+    if (stored.state == VolumeState::ready && stored.size_bytes < size_bytes) {
+      announcement = EVAC_CO_TRY(co_await announce_growth(controller_, id, peer));
+    }
     EVAC_CO_TRY(co_await extensions_.update(
         bind_to_peer(peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
           VolumeRecord volume = EVAC_TRY(find_live_volume(state, id, reference));
+          if (volume.state == VolumeState::ready && volume.size_bytes < size_bytes &&
+              std::exchange(volume.growth_revision, Revision::none) != announcement) {
+            return {};
+          }
           volume.size_bytes = std::max(volume.size_bytes, size_bytes);
           if (needs_reservation(volume) || !has_all_entries(state, volume)) return {};
           EVAC_TRY(enforce_quota(transaction, state, *peer, volume, volume.size_bytes));
@@ -378,13 +389,20 @@ Task<Result<void>> VolumeService::create_entries(VolumeRecord volume, uint64_t s
 Task<void> VolumeService::collect_garbage() {
   /// The extent count of each volume in creation, and the intervals for which it has had it.
   std::map<VolumeId, std::pair<uint32_t, int>> creations;
+  std::set<std::pair<VolumeId, Revision>> announcements;
   while (true) {
     co_await sleep_for(kGarbageInterval);
     co_await erase_released_names(controller_);
+    for (const auto& [id, announcement] : std::exchange(announcements, {})) {
+      co_await withdraw_growth(controller_, id, announcement);
+    }
     Transaction abandonment;
     const MapState& state = controller_.get_map();
     const auto previous_creations = std::exchange(creations, {});
     for (const auto& [id, volume] : state.get_volumes()) {
+      if (volume.growth_revision != Revision::none) {
+        announcements.emplace(id, volume.growth_revision);
+      }
       if (volume.state != VolumeState::creating) continue;
       const auto previous = previous_creations.find(id);
       const uint32_t extent_count = state.get_extent_count(id);

@@ -14,7 +14,8 @@ class VolumeService {
  public:
   VolumeService(ControllerState& controller, RpcServer& server, VolumeIdSource id_source);
 
-  /// Abandons the creations that a controller left unfinished, and erases released names.
+  /// Abandons the creations and growths that a controller left unfinished, and erases released
+  /// names.
   Task<void> collect_garbage();
 
  private:

@@ -82,6 +82,8 @@ class BlockWriter {
     /// Another write has stored the version of one of the blocks, or a higher one.
     bool is_superseded = false;
     uint32_t consecutive_error_count = 0;
+    /// By position, the blocks that hold a charge but no claim yet. Empty before charge_run.
+    std::vector<bool> charges;
     std::vector<SlotClaim> unflushed_claims;
     /// IoScheduler::get_cache_epoch before the first of `unflushed_claims` was written.
     uint64_t cache_epoch = 0;
@@ -136,6 +138,9 @@ class BlockWriter {
   /// Returns true, and makes `request` await the other write, if `block` need not be stored.
   bool join_superseding_write(Request& request, const BlockInfo& block) const;
   bool skip_if_superseded(Request& request) const;
+  /// Charges all new blocks of a client's run, so that a full disk stores no part of it.
+  Result<void> charge_run(Request& request);
+  void release_charges(Request& request);
   /// Claims adjacent slots for the next data blocks, and appends their pages to `buffers`.
   Result<std::vector<SlotClaim>> claim_chunk(Request& request, uint32_t chunk_slots,
                                              std::vector<Buffer>& buffers);

@@ -71,6 +71,12 @@ Result<std::unique_ptr<SpaceControl::Reservation>> SpaceAccount::reserve_blocks(
   return std::make_unique<Reservation>(ledger_, extent, unheld_count);
 }
 
+Result<std::unique_ptr<SpaceControl::Reservation>> SpaceAccount::reserve_unheld_blocks(
+    ExtentId extent, uint32_t block_count, SpaceClass space_class) {
+  EVAC_TRY(check_limit(block_count, space_class));
+  return std::make_unique<Reservation>(ledger_, extent, block_count);
+}
+
 Result<void> SpaceAccount::charge_block(ExtentId extent, SpaceClass space_class,
                                         bool may_use_hold) {
   const auto [first, last] = ledger_->remaining_counts.equal_range(extent);

@@ -23,6 +23,10 @@ class SpaceAccount {
   Result<std::unique_ptr<SpaceControl::Reservation>> reserve_blocks(ExtentId extent,
                                                                     uint32_t block_count,
                                                                     SpaceClass space_class);
+  /// Like reserve_blocks, without the hold of `extent`.
+  Result<std::unique_ptr<SpaceControl::Reservation>> reserve_unheld_blocks(ExtentId extent,
+                                                                           uint32_t block_count,
+                                                                           SpaceClass space_class);
   /// True while a copy of `extent` to this disk is in progress.
   bool has_reservation(ExtentId extent) const { return ledger_->remaining_counts.contains(extent); }
   /// Holds space for one new block until release_charge, from a reservation if `extent` has one.

@@ -24,6 +24,10 @@ class SpaceControl {
   virtual TrimPressure get_trim_pressure() const = 0;
   virtual Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                              SpaceClass space_class) = 0;
+  /// Like reserve_space, for further versions of blocks with data, which no quota covers.
+  virtual Result<std::unique_ptr<Reservation>> reserve_version_space(ExtentId extent,
+                                                                     uint32_t block_count,
+                                                                     SpaceClass space_class) = 0;
   /// Holds space for `extent` to reach `block_count` data blocks, which only SpaceClass::lost_copy
   /// can take from it. It lasts until the next call, drop_extent or the destruction of the store.
   virtual void set_quota(ExtentId extent, uint32_t block_count) = 0;

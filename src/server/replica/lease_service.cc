@@ -10,23 +10,34 @@ constexpr Duration kLeaseExpiryInterval = kLeaseLifetime / 8;
 /// What one client can have in flight.
 constexpr uint32_t kLeaseSlackBlocks = 512;
 
+struct NewBlockCounts {
+  uint32_t get_total() const { return hole_count + retained_count; }
+
+  uint32_t hole_count = 0;
+  /// The blocks whose data a snapshot retains.
+  uint32_t retained_count = 0;
+};
+
 /// Returns the blocks of `request` that need space. The write of a fenced sender needs none, and
 /// its refusal names the fence.
-uint32_t count_new_blocks(const RequestTarget& target, const LeaseSpaceRequest& request) {
+NewBlockCounts count_new_blocks(const RequestTarget& target, const LeaseSpaceRequest& request) {
   if (target.is_stale() ||
       request.header.generation < target.shard->view.get_generation(target.extent.volume)) {
-    return 0;
+    return {};
   }
   const VolumeLayers& layers = target.shard->view.get_layers(target.extent.volume);
-  uint32_t new_count = 0;
+  NewBlockCounts counts;
   for (uint32_t offset = 0; offset < request.block_count; ++offset) {
     const BlockInfo block =
         target.disk->store->get_block_info(target.extent, request.first_index + offset);
-    const bool needs_space =
-        block.state == BlockState::zero || layers.needs_record(block.layer, request.layer);
-    new_count += needs_space && block.version < request.version ? 1 : 0;
+    if (block.version >= request.version) continue;
+    if (block.state == BlockState::zero) {
+      ++counts.hole_count;
+    } else if (layers.needs_record(block.layer, request.layer)) {
+      ++counts.retained_count;
+    }
   }
-  return new_count;
+  return counts;
 }
 
 /// A write takes its space only when it leaves the disk's queue, and one without a lease then
@@ -64,19 +75,27 @@ Task<Result<LeaseSpaceRequest::Response>> LeaseService::lease_space(
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
   EVAC_CO_TRY(validate_blocks(shard_.view, target.extent, request.first_index, request.block_count,
                               kMaximumRangeBlocks));
-  if (const uint32_t new_count = count_new_blocks(target, request); new_count > 0) {
+  if (const uint32_t new_count = count_new_blocks(target, request).get_total(); new_count > 0) {
     co_await wait_for_queued_writes(target, new_count);
     EVAC_CO_TRY(target.check_serving());
   }
   const LeaseSpaceRequest::Response response{target.make_status()};
-  const uint32_t new_count = count_new_blocks(target, request);
-  if (new_count == 0) co_return response;
+  const NewBlockCounts counts = count_new_blocks(target, request);
+  if (counts.get_total() == 0) co_return response;
   BlockStore& store = *target.disk->store;
   const Key key(target.disk->id, target.extent, request.first_index, request.version);
   leases_.erase(key);
-  auto reservation =
-      EVAC_CO_TRY(store.reserve_space(target.extent, new_count, get_client_space_class(target)));
-  leases_.emplace(key, Lease{std::move(reservation), get_now() + kLeaseLifetime});
+  const SpaceClass space_class = get_client_space_class(target);
+  Lease lease{.expiry_time = get_now() + kLeaseLifetime};
+  if (counts.hole_count > 0) {
+    lease.reservations.push_back(
+        EVAC_CO_TRY(store.reserve_space(target.extent, counts.hole_count, space_class)));
+  }
+  if (counts.retained_count > 0) {
+    lease.reservations.push_back(EVAC_CO_TRY(
+        store.reserve_version_space(target.extent, counts.retained_count, space_class)));
+  }
+  leases_.emplace(key, std::move(lease));
   if (expiry_.is_empty()) expiry_.spawn(expire_leases());
   co_return response;
 }

@@ -17,7 +17,7 @@ class LeaseService {
   using Key = std::tuple<DiskId, ExtentId, uint32_t, Version>;
 
   struct Lease {
-    std::unique_ptr<SpaceControl::Reservation> reservation;
+    std::vector<std::unique_ptr<SpaceControl::Reservation>> reservations;
     TimePoint expiry_time;
   };
 

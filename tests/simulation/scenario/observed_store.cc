@@ -212,6 +212,11 @@ class ObservedStore final : public BlockStore {
     return std::make_unique<ObservedReservation>(
         EVAC_TRY(inner_->reserve_space(extent, block_count, space_class)), observer_);
   }
+  Result<std::unique_ptr<Reservation>> reserve_version_space(ExtentId extent, uint32_t block_count,
+                                                             SpaceClass space_class) override {
+    return std::make_unique<ObservedReservation>(
+        EVAC_TRY(inner_->reserve_version_space(extent, block_count, space_class)), observer_);
+  }
   void set_quota(ExtentId extent, uint32_t block_count) override {
     inner_->set_quota(extent, block_count);
   }
