@@ -16,5 +16,6 @@ The extent gets two histories when the others return, and its snapshots then fai
 
 **Cost.** With three absent servers, more extents of volumes with snapshots are unconfirmed. If three never return, a missed snapshot stays `damaged`.
 
-**Still open.** After the rebuild the holders store the rebuilt record, so their absence no longer shows, and a further outdated holder that returns confirms the extent.
-Counting no witness of such an extent closed that, but [lost intact snapshots](0.4-fixes2-1-2-3-regressions-of-unknown-limits.md), and was undone. Each disk would have to keep what its record included before the rebuild; that was not built.
+**A late holder.** After the rebuild the holders store the rebuilt record, so their absence no longer showed, and a further outdated holder that returned confirmed the extent.
+Counting no witness of such an extent closed that, but [lost intact snapshots](0.4-fixes2-1-2-3-regressions-of-unknown-limits.md), and was undone. Each disk now stores, with its mark of the unconfirmed extent, which layers its former record
+had sealed (`LateHolderTest`). Snapshots since the rebuild do not count, because the extent has had no write.

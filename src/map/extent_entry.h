@@ -145,6 +145,9 @@ struct ExtentEntry {
   /// A rebuild has added copy sets to `retained` whose versions `current` can lack, so `current` is
   /// a witness of no other set. The next cutover clears it.
   bool is_merging = false;
+  /// Only in a disk's copy with `is_unconfirmed`: the layers below this one were sealed in the
+  /// disk's record of the volume before it received that of the rebuilt map.
+  std::optional<Layer> former_sealed_end;
   UnknownFields unknown_fields;
 };
 

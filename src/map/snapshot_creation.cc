@@ -62,6 +62,10 @@ bool has_pending_boundary(const VolumeRecord& volume) {
   return !boundaries.empty() && boundaries.back().state == SnapshotState::pending;
 }
 
+Layer get_sealed_end(const VolumeRecord& volume) {
+  return has_pending_boundary(volume) ? volume.layers.boundaries.back().limit : volume.layers.head;
+}
+
 bool has_claimed_generation(const VolumeRecord& volume) {
   return volume.sessions.writer && volume.sessions.claimed_generation == volume.generation;
 }

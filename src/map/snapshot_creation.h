@@ -14,6 +14,8 @@ inline Uuid compute_snapshot_uuid(Uuid id, size_t member_index) {
 }
 
 bool has_pending_boundary(const VolumeRecord& volume);
+/// Returns the lowest layer that a writer of `volume` can still change.
+Layer get_sealed_end(const VolumeRecord& volume);
 /// True if a writer may send under the generation of `volume`.
 bool has_claimed_generation(const VolumeRecord& volume);
 /// True if the present attempt cannot proceed without a report from the writer of `volume`.

@@ -5,6 +5,7 @@
 #include "map/fence_lineage.h"
 #include "map/map_keys.h"
 #include "map/quorum.h"
+#include "map/snapshot_creation.h"
 #include "map/volume_lineage.h"
 #include "protocol/recovery_messages.h"
 
@@ -150,6 +151,7 @@ std::vector<FreeingProof> MapMirror::apply_update(const HeartbeatRequest::Respon
   for (const ExtentUpdate& extent : update.extents) {
     if (extent.entry && extent.entry->has_member(id_)) extents_.insert(extent.extent);
   }
+  mark_unconfirmed_entries(update.extents);
   // A volume's record, and its purge, are durable before the changes of its extents.
   if (is_enabled_) apply_records(*update.copies);
   std::vector<FreeingProof> proofs;
@@ -178,6 +180,20 @@ std::optional<FreeingProof> MapMirror::prove_rejoin(const ExtentUpdate& update,
   return FreeingProof(id_, update.extent, revision, FreeingProof::Reason::rejoined);
 }
 
+/// The former entry is the evidence with which a further reconciliation confirms the extent.
+void MapMirror::mark_unconfirmed_entries(std::span<const ExtentUpdate> updates) {
+  std::map<VolumeId, Layer> sealed_ends;
+  for (const auto& [extent, entry] : updates) {
+    if (!entry || !entry->is_unconfirmed) continue;
+    std::optional<ExtentEntry> former = find_stored_entry(extent);
+    if (!former || std::exchange(former->is_unconfirmed, true)) continue;
+    const auto [sealed_end, is_new] = sealed_ends.try_emplace(extent.volume);
+    if (is_new) sealed_end->second = get_sealed_end(find_created_volume(store_, extent.volume));
+    former->former_sealed_end = sealed_end->second;
+    put_record(make_entry_key(extent), encode_value(*former));
+  }
+}
+
 bool MapMirror::apply_extent(const ExtentUpdate& update) {
   const auto& [extent, entry] = update;
   if (!extents_.contains(extent)) return false;
@@ -189,13 +205,8 @@ bool MapMirror::apply_extent(const ExtentUpdate& update) {
     return false;
   }
   if (is_member) unassigned_extents_.erase(extent);
-  if (entry && entry->is_unconfirmed) {
-    // The former entry is the evidence with which a further reconciliation confirms the extent.
-    if (std::optional<ExtentEntry> former = find_record<ExtentEntry>(store_, key)) {
-      former->is_unconfirmed = true;
-      put_record(key, encode_value(*former));
-    }
-  } else if (is_member) {
+  if (entry && entry->is_unconfirmed) return false;
+  if (is_member) {
     // The new extents of a recovered volume have an origin and a later epoch.
     const bool is_created =
         entry->epoch == Epoch::first ||

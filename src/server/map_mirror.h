@@ -52,6 +52,8 @@ class MapMirror {
   UnstoredRecords list_unstored_records() const;
 
  private:
+  /// Call it before the stored records of the volumes are replaced.
+  void mark_unconfirmed_entries(std::span<const ExtentUpdate> updates);
   /// Returns true if `update` takes its extent from the disk.
   bool apply_extent(const ExtentUpdate& update);
   void apply_records(const RecordUpdate& update);

@@ -144,7 +144,7 @@ TEST_F(MissedSnapshotTest, SnapshotOfTwoAbsentMembersReturnsAfterAGrowth) {
     members[0]->stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await take_snapshot("scans", "missed", {.lock_duration = 1h}));
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers({members[1], members[2]})));
-    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id_, kExtentCount * kExtentSize}));
+    EVAC_CO_TRY(co_await force_growth(id_, kExtentCount * kExtentSize));
     co_await sleep_for(2 * kStartTime);
     EVAC_CO_TRY(co_await complete_map());
     co_return co_await expect_value("scans/missed", 2, 1);
@@ -168,6 +168,35 @@ TEST_F(LateMemberTest, LateMembersConfirmTheirExtentBesideThreeAbsentServers) {
     co_await start_servers({members[1], members[2]});
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
     co_return co_await expect_value("scans/known", 1, 1);
+  });
+}
+
+class LateHolderTest : public MapRecoveryTest {
+ protected:
+  LateHolderTest() : MapRecoveryTest({.server_count = 10, .extent_blocks = kExtentBlocks}) {}
+};
+
+TEST_F(LateHolderTest, LateHolderThatHasMissedASnapshotConfirmsNothing) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id =
+        EVAC_CO_TRY(
+            co_await call_controller(CreateVolumeRequest{
+                .name = "scans", .size_bytes = kExtentCount * kExtentSize, .creation_id = {1, 2}}))
+            .id;
+    co_await sleep_for(kStartTime);
+    const std::vector<Machine*> holders = stop_members({id, 0});
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await call_controller(CreateSnapshotRequest{"scans", "known", {1, 1}}, 2min));
+    std::vector<Machine*> servers = list_other_servers(holders);
+    // Three absent servers can have replaced the holders before the snapshot.
+    servers.resize(servers.size() - kReplicaCount);
+    servers.insert(servers.end(), {holders[0], holders[1]});
+    EVAC_CO_TRY(co_await rebuild_from(servers));
+    EXPECT_TRUE(load_map().find_entry({id, 0})->is_unconfirmed);
+    co_await start_servers({holders[2]});
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_TRUE(load_map().find_entry({id, 0})->is_unconfirmed);
+    co_return {};
   });
 }
 

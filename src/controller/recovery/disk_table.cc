@@ -128,6 +128,7 @@ DiskTable DiskEvidence::build_table(DiskId last_member, std::vector<std::string>
     record.shard_instance = {};
     disk.is_present = known.registration && !is_removed(record);
     disk.is_witness = disk.is_present && !record.is_lost();
+    disk.was_online = record.presence == DiskPresence::online;
     if (disk.is_present) {
       record.presence = DiskPresence::online;
       record.address = known.registration->address;

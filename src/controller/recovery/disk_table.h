@@ -23,6 +23,8 @@ class DiskTable {
     bool is_present = false;
     /// The disk is present and was not failed, so no cutover can have skipped two such members.
     bool is_witness = false;
+    /// The lost map had the disk as online, so it has freed the extents that had left it.
+    bool was_online = false;
   };
 
   DiskTable() = default;

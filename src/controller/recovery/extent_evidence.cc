@@ -51,19 +51,12 @@ bool has_ambiguous_member(const ExtentEvidence::Context& context, const ExtentEn
          !includes_copy_sets(later, entry);
 }
 
-/// False if the disk can have been absent when the latest snapshot was taken, so that absent disks
-/// can have replaced it and hold that snapshot's blocks.
-bool has_followed_snapshots(const ExtentEvidence::Context& context, uint32_t source_index) {
-  if (!context.snapshot_limit) return true;
-  const auto sealed_end = context.sealed_ends->find(source_index);
-  return sealed_end != context.sealed_ends->end() && *context.snapshot_limit < sealed_end->second;
-}
-
 }  // namespace
 
 void ExtentEvidence::add_holding(uint32_t source_index, ExtentHolding holding) {
   Claim& claim = claims_.emplace_back(source_index, kNoEntry, holding.has_data, holding.join_epoch);
   if (!holding.entry) return;
+  claim.former_sealed_end = std::exchange(holding.entry->former_sealed_end, std::nullopt);
   claim.entry_index =
       static_cast<uint16_t>(std::ranges::find(entries_, *holding.entry) - entries_.begin());
   if (claim.entry_index == entries_.size()) entries_.push_back(*std::move(holding.entry));
@@ -86,6 +79,13 @@ bool ExtentEvidence::is_included(const Context& context, const ExtentEntry& entr
                                  const Claim& claim) const {
   return compare_lineage(entry, *find_entry(claim), context.source_ids[claim.source_index]) ==
          Lineage::included;
+}
+
+bool ExtentEvidence::has_followed_snapshots(const Context& context, const Claim& claim) {
+  if (!context.snapshot_limit) return true;
+  if (claim.former_sealed_end) return *context.snapshot_limit < *claim.former_sealed_end;
+  const auto sealed_end = context.sealed_ends->find(claim.source_index);
+  return sealed_end != context.sealed_ends->end() && *context.snapshot_limit < sealed_end->second;
 }
 
 bool ExtentEvidence::has_claim(const Context& context, DiskId id) const {
@@ -165,7 +165,14 @@ bool ExtentEvidence::is_unlisted_claim_superseded(const Context& context,
 bool ExtentEvidence::has_unknown_membership(const Context& context) const {
   const auto is_any_holder = [&](const Claim& claim) { return is_holder(context, claim); };
   if (!has_entry()) {
-    return std::cmp_greater(std::ranges::count_if(claims_, is_any_holder), kReplicaCount);
+    const size_t holder_count = std::ranges::count_if(claims_, is_any_holder);
+    const auto may_be_replaced = [&](const Claim& claim) {
+      return is_any_holder(claim) &&
+             !context.table.get_disk(context.source_ids[claim.source_index]).was_online;
+    };
+    return holder_count > kReplicaCount ||
+           (holder_count >= kMajority && context.may_lack_unlisted_member &&
+            std::ranges::any_of(claims_, may_be_replaced));
   }
   const ExtentEntry& latest = get_latest_entry();
   const auto count_current_claims = [&](bool has_stored_entry) -> size_t {
@@ -327,7 +334,7 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
     has_new_holder = has_new_holder || !previous->has_member(disk);
     const ExtentEntry* entry = find_entry(claim);
     if (entry == nullptr) continue;
-    if (table.get_disk(disk).is_witness && has_followed_snapshots(context, claim.source_index)) {
+    if (table.get_disk(disk).is_witness && has_followed_snapshots(context, claim)) {
       witnesses.push_back(disk);
     }
     was_unconfirmed |= entry->is_unconfirmed;

@@ -35,9 +35,13 @@ class ExtentEvidence {
     DiskId last_covered_disk = DiskId::none;
     /// The ids that two histories of the map have given to different disks.
     std::set<DiskId> reused_ids;
-    /// Of the volume's latest snapshot. `sealed_ends` is set with it; see VolumeEvidence.
+    /// Of the volume's latest snapshot that can have writes of the extent. `sealed_ends` is set
+    /// with it; see VolumeEvidence.
     std::optional<Layer> snapshot_limit;
     const SealedEnds* sealed_ends = nullptr;
+    /// A missing disk can be a member, and the volume's holders would store entries if they had
+    /// space.
+    bool may_lack_unlisted_member = false;
   };
 
   /// Returns the extent's entry, without an epoch. `previous` is its unconfirmed entry if the map
@@ -72,11 +76,16 @@ class ExtentEvidence {
     bool has_data = false;
     /// As in ExtentHolding.
     std::optional<Epoch> join_epoch;
+    /// Taken from the claim's entry.
+    std::optional<Layer> former_sealed_end;
   };
 
   const ExtentEntry* find_entry(const Claim& claim) const;
   /// Precondition: `claim` has an entry. True if its lineage with `entry` is Lineage::included.
   bool is_included(const Context& context, const ExtentEntry& entry, const Claim& claim) const;
+  /// False if the disk can have been absent when the latest snapshot was taken, so that absent
+  /// disks can have replaced it and hold that snapshot's blocks.
+  static bool has_followed_snapshots(const Context& context, const Claim& claim);
   bool has_claim(const Context& context, DiskId id) const;
   /// True if the disk `id` is known to have no copy of the extent.
   bool lacks_copy(const Context& context, DiskId id) const;

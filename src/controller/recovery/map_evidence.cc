@@ -24,9 +24,7 @@ bool knows_only_interim_map(const DiskInventory& inventory, Uuid cluster_id) {
 Result<void> add_volume_copy(VolumeEvidence& volume, RecordCopy copy,
                              std::optional<uint32_t> source_index) {
   const auto add_source = [&](const VolumeRecord& stored) {
-    if (!source_index) return;
-    volume.sealed_ends[*source_index] =
-        has_pending_boundary(stored) ? stored.layers.boundaries.back().limit : stored.layers.head;
+    if (source_index) volume.sealed_ends[*source_index] = get_sealed_end(stored);
   };
   RecordCopy& latest = volume.latest_copy;
   if (volume.record && copy.value == latest.value) {

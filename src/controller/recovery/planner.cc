@@ -66,6 +66,21 @@ bool may_be_purged(const MapEvidence& evidence, const VolumeRecord& volume) {
   return record.purged_numbers.front().first != record.purged_numbers.back().last;
 }
 
+/// Returns the limit of the latest snapshot that precedes the extent's unconfirmed entry, if it has
+/// one. The epoch of that entry is the revision base of its rebuild, and no write has followed.
+std::optional<Layer> find_snapshot_limit(const VolumeEvidence& volume,
+                                         const ExtentEntry* unconfirmed_entry) {
+  std::optional<Layer> limit;
+  if (!volume.record) return limit;
+  for (const SnapshotRecord& snapshot : volume.record->snapshots.records) {
+    if (unconfirmed_entry == nullptr ||
+        std::to_underlying(snapshot.limit) < std::to_underlying(unconfirmed_entry->epoch)) {
+      limit = snapshot.limit;
+    }
+  }
+  return limit;
+}
+
 }  // namespace
 
 bool Planner::merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found) {
@@ -108,6 +123,7 @@ Planner::Planner(const MapEvidence& evidence, MapPlan& plan, std::vector<std::st
   }
   for (const DiskRecord& source : evidence.sources) source_ids_.push_back(ids.at(source.uuid));
   context_.source_ids = source_ids_;
+  has_missing_server_ = plan.table.count_missing_servers() > 0;
   if (const auto cluster = evidence.find_common_record<ClusterRecord>(kClusterKey)) {
     recorded_base_ = cluster->revision_base;
   }
@@ -207,10 +223,8 @@ ExtentEntry Planner::resolve_entry(ExtentId extent, bool is_layout_unknown,
     found = volume->second.extents.at(extent.index).get();
     context_.first_unwritten_epoch = find_first_unwritten_epoch(volume->second, recorded_base_);
     context_.sealed_ends = &volume->second.sealed_ends;
-    const std::optional<VolumeRecord>& record = volume->second.record;
-    context_.snapshot_limit = record && !record->snapshots.records.empty()
-                                  ? std::optional(record->snapshots.records.back().limit)
-                                  : std::nullopt;
+    context_.may_lack_unlisted_member = has_missing_server_ && volume->second.has_described_holder;
+    context_.snapshot_limit = find_snapshot_limit(volume->second, previous);
   }
   context_.is_layout_unknown = is_layout_unknown;
   ExtentEntry entry = found->resolve_entry(context_, previous);

@@ -4,6 +4,7 @@
 
 #include "controller/recovery/extent_evidence.h"
 #include "map/entry_lineage.h"
+#include "support/expected_failure.h"
 
 namespace evac::missing_entry_test {
 namespace {
@@ -39,7 +40,8 @@ class MissingEntryTest : public testing::Test {
                                    .source_ids = ids,
                                    .has_copy_of_every_write = true,
                                    .has_copy_of_unconfirmed_writes = true,
-                                   .has_missing_disk = has_missing_disk});
+                                   .has_missing_disk = has_missing_disk,
+                                   .may_lack_unlisted_member = has_missing_disk});
   }
 
   const ExtentEntry first{Epoch::first, {kA, kB, kC}};
@@ -96,6 +98,16 @@ TEST_F(MissingEntryTest, FourHoldersWithoutAnyEntryConfirmNothing) {
   EXPECT_FALSE(resolve_entry().is_unconfirmed);
   add_data_without_entry({kD}, repaired.get_join_epoch(kD));
   EXPECT_TRUE(resolve_entry().is_unconfirmed);
+}
+
+TEST_F(MissingEntryTest, ReplacedDiskWithoutAnyEntryStandsForNoMissingMember) {
+  add_data_without_entry({kA, kB, kC}, Epoch::none);
+  for (const DiskId disk : {kB, kC}) table.get_disk(disk).was_online = true;
+  EXPECT_TRUE(resolve_entry(/*has_missing_disk=*/true).is_unconfirmed);
+  // After the removal of the missing member, nothing shows that it had replaced a holder.
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(resolve_entry().has_member(kA)));
+  table.get_disk(kA).was_online = true;
+  EXPECT_FALSE(resolve_entry(/*has_missing_disk=*/true).is_unconfirmed);
 }
 
 TEST_F(MissingEntryTest, CopyOfAnUnknownJoinIsKeptAndConfirmsNothing) {
