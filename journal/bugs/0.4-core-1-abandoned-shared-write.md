@@ -19,7 +19,7 @@ Shared volumes no longer use `IdlePeerCheck` or the waits of `WriteOrder`, which
 | Admit a `NO_HOLE` zeroing as a whole | 64 MiB at a limit of 16 MiB/s took 0.1 s instead of 3.8 s. |
 | Admit its parts one by one, after the proof | A tester of this fix showed that one floor then overtakes six such zeroings, whose repetitions find no byte for a proof, and get `EIO`. A large write now waits for the limits first, 32 MiB at a time. |
 | Any number of large trims at once | That tester queued three trims of 2,048 extents on disks of 128 MiB. All checked the index before any had stored a record, and got `ENOSPC`. They now take turns. |
-| A turn that includes the first reservations | The next tester showed that a trim of an unavailable extent then blocks the others. The turn now starts after them. A trim whose extent fails during its turn still blocks the others, which is open. |
+| A turn that includes the first reservations | The next tester showed that a trim of an unavailable extent then blocks the others. The turn now starts after them. A trim whose extent failed during its turn still blocked the others, so a turn now ends after 2 s without progress. The queued trims then reserve again outside a turn, or each would stall for 2 s too. |
 | **One proof for each round of a request** | Chosen |
 
 **Tests.** `AbandonedSharedWriteTest`, `test_abandoned_shared_writes.py`, and `spec/connection.pml` with four counterexamples.

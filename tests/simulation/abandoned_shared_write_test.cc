@@ -144,7 +144,8 @@ TEST_F(LimitedSharedWriteTest, LargeWriteWaitsForItsLimitBeforeItsProof) {
   });
 }
 
-class LargeSharedTrimTest : public ScriptedClusterTest {
+/// The parameter is true if the extent becomes unavailable while its trims run or are queued.
+class LargeSharedTrimTest : public ScriptedClusterTest, public testing::WithParamInterface<bool> {
  protected:
   static constexpr uint32_t kTrimExtents = 17;
   static constexpr uint32_t kExtentCount = 256;
@@ -163,7 +164,7 @@ class LargeSharedTrimTest : public ScriptedClusterTest {
   }
 };
 
-TEST_F(LargeSharedTrimTest, TrimOfAnUnavailableExtentDelaysNoOtherTrim) {
+TEST_P(LargeSharedTrimTest, TrimOfAnUnavailableExtentDelaysNoOtherTrim) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const CreateVolumeRequest request{.name = "volume",
                                       .size_bytes = kExtentCount * kExtentSize,
@@ -171,16 +172,27 @@ TEST_F(LargeSharedTrimTest, TrimOfAnUnavailableExtentDelaysNoOtherTrim) {
                                       .stripe_width = 1};
     const VolumeId id = EVAC_CO_TRY(co_await client.get_controllers().call(request)).id;
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    volume->set_write_gate({.probe_peer = []() -> Task<bool> { co_return true; }});
     const ReplicaSet members = map.find_entry({id, 0})->current;
     const uint32_t first_index = find_available_extents(id, {members[0], members[1]});
     co_await sleep_for(kStartTime);
-    for (const DiskId disk : {members[0], members[1]})
-      get_server(disk).stop_process(StopKind::kill);
+    const auto stop_members = [&] {
+      for (const DiskId disk : {members[0], members[1]}) {
+        if (get_server(disk).is_running()) get_server(disk).stop_process(StopKind::kill);
+      }
+    };
+    // The first trim asks for its proof while it has the permit.
+    volume->set_write_gate({.probe_peer = [&]() -> Task<bool> {
+      co_await sleep_for(100ms);
+      stop_members();
+      co_return true;
+    }});
+    if (!GetParam()) stop_members();
     std::optional<Result<void>> waiting_result;
-    TaskScope waiting_trim;
-    waiting_trim.spawn(internal::store_result(volume->write_zeroes(0, kTrimExtents * kExtentSize),
-                                              waiting_result));
+    TaskScope waiting_trims;
+    for (size_t count = 0; count < 8; ++count) {
+      waiting_trims.spawn(internal::store_result(
+          volume->write_zeroes(0, kTrimExtents * kExtentSize), waiting_result));
+    }
     co_await sleep_for(1s);
     EVAC_CO_TRY(co_await run_with_timeout(
         kStartTime, volume->write_zeroes(first_index * kExtentSize, kTrimExtents * kExtentSize)));
@@ -189,6 +201,7 @@ TEST_F(LargeSharedTrimTest, TrimOfAnUnavailableExtentDelaysNoOtherTrim) {
   });
 }
 
+INSTANTIATE_TEST_SUITE_P(FailureTimes, LargeSharedTrimTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(WritesAndTrims, AbandonedSharedWriteTest, testing::Bool());
 
 }  // namespace
