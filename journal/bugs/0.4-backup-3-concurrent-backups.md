@@ -20,6 +20,9 @@ never continued, and the hold ends on the base of the next backup.
 volumes in parallel, and always waiting would pile up scheduled jobs behind a hung one. So the lock file names its volume.
 
 **Found by a tester of this fix (a model).** A snapshot could expire while its backup waited for the lock. The command now holds it first
-(`test_backup_holds_its_snapshot_while_it_waits_for_the_directory`). Still open: two clusters that back up volumes of one name to one directory end each other's chains, so each
-backup is a full one. The manifest needs the volume's UUID.
-A `reader` whose interrupted backup still has its second hold gets none for the wait, which is open too.
+(`test_backup_holds_its_snapshot_while_it_waits_for_the_directory`). Later testers found two more:
+
+| Symptom | Fix | Test |
+|---|---|---|
+| Two clusters that backed up volumes of one name to one directory ended each other's chains, so each backup was a full one. | The manifest has the volume's creation id. The name decides only for manifests without one. | `test_full_backup_of_another_volume_of_the_same_name_ends_no_chain` |
+| A `reader` whose interrupted backup still had its second hold got none for the wait. | The waiting command then moves that hold, and keeps the one of its base. | `test_waiting_backup_of_a_reader_replaces_the_hold_of_an_interrupted_one` |

@@ -4,7 +4,7 @@ import fcntl
 import subprocess
 from pathlib import Path
 
-from harness.cluster import MIB
+from harness.cluster import MIB, Cluster
 from harness.polling import wait_until
 from harness.programs import COMMAND_TIMEOUT
 from snapshot_data import get_error
@@ -82,6 +82,35 @@ def test_backup_holds_its_snapshot_while_it_waits_for_the_directory(module_clust
     backup.communicate(timeout=COMMAND_TIMEOUT)
     assert backup.returncode == 0
     assert hold_counts == count_holds(module_cluster, "waiting") == [1, 0, 0]
+
+
+def test_waiting_backup_of_a_reader_replaces_the_hold_of_an_interrupted_one(start_cluster,
+                                                                            tmp_path):
+    cluster = start_cluster(tls=True)
+    create_history(cluster, "scans")
+    cluster.run("certificates", "issue", "reader", "vault", "--volume", "scans")
+    reader = Cluster(cluster.directory / "certificates" / "vault")
+    directory = tmp_path / "backups"
+    back_up(reader, "scans/s0", directory)
+    reader.run("snapshot", "hold", "scans/s1", "vault")
+    command = reader.make_command("backup", "create", "scans/s2", "--directory", directory)
+    with (directory / "evac-backup.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        backup = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
+        assert "Waiting for the backup" in backup.stderr.readline()
+        hold_counts = count_holds(cluster, "scans")
+    backup.communicate(timeout=COMMAND_TIMEOUT)
+    assert backup.returncode == 0
+    assert hold_counts == [1, 0, 1]
+
+
+def test_full_backup_of_another_volume_of_the_same_name_ends_no_chain(module_cluster, tmp_path):
+    create_history(module_cluster, "twin")
+    first = back_up(module_cluster, "twin/s0", tmp_path)
+    module_cluster.run("volume", "rename", "twin", "first-twin")
+    create_history(module_cluster, "twin")
+    back_up(module_cluster, "twin/s0", tmp_path)
+    assert back_up(module_cluster, "first-twin/s1", tmp_path)["base_uuid"] == first["uuid"]
 
 
 def test_release_of_an_absent_hold_fails(module_cluster):

@@ -21,7 +21,7 @@ Result<std::vector<BackupManifest>> list_full_backups(const std::filesystem::pat
 }  // namespace
 
 Result<BackupBase> choose_backup_base(const std::filesystem::path& directory,
-                                      const std::string& volume_name,
+                                      const VolumeRecord& volume,
                                       std::span<const SnapshotRecord> snapshots,
                                       std::span<const SnapshotRecord> candidates) {
   const auto find_limit = [&](const BackupManifest& manifest) {
@@ -31,8 +31,11 @@ Result<BackupBase> choose_backup_base(const std::filesystem::path& directory,
   // The operator deletes the files that precede a full backup.
   const auto ends_chain = [&](const BackupManifest& full, const BackupManifest& root) {
     const std::optional<Layer> limit = find_limit(full);
-    const bool is_relevant = limit ? *limit <= candidates.back().limit
-                                   : full.volume == volume_name || full.volume == root.volume;
+    const Uuid id = full.volume_creation_id;
+    const bool has_same_volume = id != Uuid()
+                                     ? id == volume.creation_id || id == root.volume_creation_id
+                                     : full.volume == volume.name || full.volume == root.volume;
+    const bool is_relevant = limit ? *limit <= candidates.back().limit : has_same_volume;
     if (!is_relevant || full.uuid == root.uuid) return false;
     const std::optional<Layer> root_limit = find_limit(root);
     return limit && root_limit ? *limit > *root_limit : full.creation_time >= root.creation_time;

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "map/snapshot_records.h"
+#include "map/volume_record.h"
 #include "tools/backup/manifest.h"
 
 /// Chooses the backup that an incremental one continues.
@@ -20,10 +20,10 @@ struct BackupBase {
 
 /// Returns the newest of the `candidates` that has a complete chain in `directory`, unless a later
 /// full backup of the volume has ended that chain, or the chain has the maximum length.
-/// `snapshots` are all ready ones of `volume_name`, oldest first. `candidates` are consecutive ones
+/// `snapshots` are all ready ones of `volume`, oldest first. `candidates` are consecutive ones
 /// among them, which end before the snapshot to back up, or with the newest one.
 Result<BackupBase> choose_backup_base(const std::filesystem::path& directory,
-                                      const std::string& volume_name,
+                                      const VolumeRecord& volume,
                                       std::span<const SnapshotRecord> snapshots,
                                       std::span<const SnapshotRecord> candidates);
 

@@ -34,6 +34,9 @@ Result<BackupManifest> convert_manifest(const nlohmann::json& document) {
   if (!document.at("base_uuid").is_null()) {
     manifest.base_uuid = EVAC_TRY(parse_manifest_uuid(document.at("base_uuid")));
   }
+  if (const auto id = document.find("volume_creation_id"); id != document.end()) {
+    manifest.volume_creation_id = EVAC_TRY(parse_manifest_uuid(*id));
+  }
   for (const nlohmann::json& checksum : document.at("xxh3")) {
     // A malformed checksum stays 0, which no chunk has.
     const auto& text = checksum.get_ref<const std::string&>();
@@ -92,6 +95,7 @@ Result<void> store_pending_manifest(const std::filesystem::path& backup_path,
                                      {"file_bytes", manifest.file_bytes},
                                      {"chunk_bytes", kBackupChunkSize}};
   if (manifest.base_uuid) document["base_uuid"] = fmt::format("{}", *manifest.base_uuid);
+  document["volume_creation_id"] = fmt::format("{}", manifest.volume_creation_id);
   for (const uint64_t checksum : manifest.checksums) {
     document["xxh3"].push_back(fmt::format("{:016x}", checksum));
   }

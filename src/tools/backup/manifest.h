@@ -24,6 +24,8 @@ struct BackupManifest {
   uint64_t file_bytes = 0;
   /// compute_hash of each chunk.
   std::vector<uint64_t> checksums;
+  /// VolumeRecord::creation_id, which tells volumes of one name apart. Zero if it is unknown.
+  Uuid volume_creation_id;
 };
 
 std::string make_backup_name(Uuid uuid);

@@ -44,6 +44,23 @@ std::string make_hold_name(const FoundSnapshot& found, const std::string& direct
       compute_crc32c(to_bytes(std::filesystem::canonical(directory, absence).string())));
 }
 
+/// Other commands can wait with holds of the same name, so those stay unless the certificate has
+/// its maximum, as after an interrupted backup.
+Result<void> hold_waiting_snapshot(ClusterSession& session, const FoundSnapshot& found,
+                                   const std::string& directory) {
+  const Uuid uuid = found.snapshot.uuid;
+  const std::string hold = make_hold_name(found, directory);
+  const Result<EmptyResponse> added =
+      session.call_controller(HoldSnapshotsRequest{{{found.volume.id, uuid}}, hold});
+  if (added) return {};
+  if (found.required_hold.empty()) return std::unexpected(added.error());
+  const std::vector<SnapshotRecord> snapshots = list_ready_snapshots(found.volume);
+  const BackupBase base =
+      EVAC_TRY(choose_backup_base(directory, found.volume, snapshots, snapshots));
+  SnapshotHolder holder(session.get_controllers(), found.volume, hold);
+  return session.get_loop().run(holder.hold_only(uuid, base.uuid.value_or(uuid)));
+}
+
 Result<void> create_backup(Invocation& invocation, ClusterSession& session,
                            const BackupOptions& options) {
   // A wrong name creates no directory.
@@ -52,8 +69,7 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
   const std::unique_ptr<BackupDirectory> directory =
       EVAC_TRY(BackupDirectory::lock_directory(options.directory, options.source.volume_name, [&] {
         // The snapshot must not expire during the wait. A failure recurs after it.
-        std::ignore = session.call_controller(HoldSnapshotsRequest{
-            {{requested.volume.id, uuid}}, make_hold_name(requested, options.directory)});
+        std::ignore = hold_waiting_snapshot(session, requested, options.directory);
         print_diagnostic("Waiting for the backup of another volume in {}\n", options.directory);
       }));
   // The former holder of the lock can have moved the hold.
@@ -66,7 +82,7 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
   const std::vector<SnapshotRecord> snapshots = list_ready_snapshots(found.volume);
   const auto position = std::ranges::find(snapshots, uuid, &SnapshotRecord::uuid);
   const auto choose_base = [&](std::span<const SnapshotRecord> candidates) {
-    return choose_backup_base(directory->get_path(), found.volume.name, snapshots, candidates);
+    return choose_backup_base(directory->get_path(), found.volume, snapshots, candidates);
   };
   const BackupBase base = EVAC_TRY(choose_base({snapshots.begin(), position}));
   for (const std::string& warning : base.warnings) print_diagnostic("evac: warning: {}\n", warning);
@@ -92,11 +108,17 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
       ChangedRanges ranges =
           EVAC_CO_TRY(co_await list_changed_ranges(*source, base_uuid.value_or(Uuid())));
       copied_bytes = count_data_bytes(ranges);
-      EVAC_CO_TRY(
-          co_await write_backup(*source, std::move(ranges), *directory,
-                                {found.volume.name, snapshot.name, uuid, base_uuid,
-                                 format_utc_time(snapshot.creation_time), snapshot.size_bytes},
-                                make_progress_printer("Backing up " + found.get_path())));
+      EVAC_CO_TRY(co_await write_backup(*source, std::move(ranges), *directory,
+                                        {found.volume.name,
+                                         snapshot.name,
+                                         uuid,
+                                         base_uuid,
+                                         format_utc_time(snapshot.creation_time),
+                                         snapshot.size_bytes,
+                                         0,
+                                         {},
+                                         found.volume.creation_id},
+                                        make_progress_printer("Backing up " + found.get_path())));
     }
     const Uuid next_base = EVAC_CO_TRY(choose_base(later_snapshots)).uuid.value_or(uuid);
     if (later_uuid && next_base == uuid) {

@@ -70,7 +70,9 @@ class BackupDirectoryTest : public TemporaryDirectoryTest {
     std::vector<SnapshotRecord> snapshots;
     snapshots.reserve(numbers.size());
     for (const uint64_t number : numbers) snapshots.push_back({Layer{number}, make_uuid(number)});
-    return choose_backup_base(path_, "scans", snapshots, snapshots)->uuid.value_or(Uuid()).low;
+    return choose_backup_base(path_, {.name = "scans"}, snapshots, snapshots)
+        ->uuid.value_or(Uuid())
+        .low;
   }
 
   const std::filesystem::path root_ = std::filesystem::canonical(directory);
