@@ -15,7 +15,7 @@ Independent testers (models) compared the changed tests with their former versio
 
 | Test | Change | What would restore it |
 |---|---|---|
-| `simulation_seeds` | It expects the [open write timeout](bugs/journal-7-write-timeout-in-burst.md) in two seeds instead of one. | A bound on a write's wait in a burst |
+| `simulation_seeds` | It expects the [open write timeout](bugs/journal-7-write-timeout-in-burst.md) in two seeds instead of one. | No bound was found. A [measured saturation](bugs/journal-7-write-timeout-in-burst.md#a-second-attempt-at-a-bound) has replaced the list of seeds and the repetition. |
 | `EtcdStoreTest.AcceptsTheLargestTransaction*` | It failed once under ThreadSanitizer on a loaded host, probably by the call's timeout of 4 s. It now repeats the commit, and accepts a conflict. | Reading the keys back |
 | The scripts of journal-5 and of release 0.3's tenants-5 | They could already pass or fail, and now run only with `./test.sh known_bugs`. | A forced race |
 | The random simulation | Half of its rollbacks use an image from before a restart, so fewer are undetected. | More rollbacks |

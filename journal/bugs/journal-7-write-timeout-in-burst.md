@@ -45,8 +45,36 @@ periods of 1.5 s with a timeout. The last three rows had other histories, with 4
 The failure is rarer, not gone. A burst can ask a disk for more than 0.3 s of work. Writes could be served sooner
 only at the expense of quiet volumes, or by starving reads.
 One run of 1,000 seeds also had a read that exceeded the timeout; `simulate` does not excuse that.
-With long requests a write's timeout is an expected failure. `--expect-timeout` marks a seed that shows it without them.
 
-Which seeds show it changes with every change of the simulated histories. With the fixes of release 0.4's losses, seed 766 passes, and seeds 17 and 129 show it without long requests,
-so CI now expects those two. The trace of seed 129 has the usual burst on busy hard disks, and no fault; that of seed 17 was not read. Among seeds 1 to 1,000, the timeout
-occurs with long requests in 5 runs, against 4 with release 0.4.
+Up to release 0.4, `simulate` repeated such a seed without long requests, and `--expect-timeout` listed the seeds whose repetition failed too: 766, then 17 and 129.
+That list changed with every change of the simulated histories. In one later state, 4 of the first 2,000 seeds needed it.
+
+## A second attempt at a bound
+
+Simulated on seeds 1 to 400, all with hard disks and `io_timeout=0.3s`, no faults, and 30 bursts instead of 3.
+
+| Variant | Writes that timed out | Reads |
+|---|---|---|
+| Unchanged | 68 | 0 |
+| The commit yields for 4 service times instead of 12, and nothing yields for over 10 | 165 | 1 |
+| The commit yields for 20 | 95 | 2 |
+| It yields for 8; a write is overdue after 2, and others yield to it for 48 | 51 | 0 |
+| Every write is overdue at once, and commits and the reads of busy volumes always yield to it | 37 | 0 |
+| A client has at most 8 blocks of reads and 8 of writes in flight; the rest waits in its queue, where the timeout restarts | 93 | 8 |
+| At most 4 | 46 | 7 |
+
+None is kept. **What stands in the way:** at each of the 68 timeouts, a disk had been executing a request in all 60 samples of the last 0.3 s, with client requests queued. A disk completes 25 to 40 requests in that time,
+and four clients with three workers for each volume ask for more. Another order only moves the timeout to other requests. Restarting the timeout while a *disk's* queue advances would end it, but would give up the promise that a request ends by then.
+
+The requirement that every write ends within 0.3 s cannot be met, so the check now states when it applies. `SaturationMonitor` samples each hard disk every 5 ms, and a write's timeout is accepted only beside a saturated one.
+With a write log, the busiest disk worked for at least 80% of the time at 287 timeouts, because a write also waits for its ring; the limit there is two thirds.
+
+| | Before | Now |
+|---|---|---|
+| A write's timeout beside idle or hung disks | Accepted if the repetition passed | Fails |
+| The recovery and final state of such a run | Checked only in the repetition, with lighter requests | Checked |
+| A timeout beside a saturated disk without long requests | Needed a listed seed | Accepted |
+| A read that has waited for such a write | Failed, unless the write had ended the run first | Accepted |
+| Share of the seeds | At most three plus 1% | The same |
+
+With a planted delay of 350 ms in 1% of a server's writes, 4 of the first 150 seeds fail, and 3 more have a timeout beside a saturated disk. Without it, 3 of CI's 1,420 seeds have such a timeout, and none fails.

@@ -23,7 +23,7 @@ evac_enable_unity_build(evac_scenario)
 evac_enable_unity_build(simulation_test 8)
 
 add_sharded_test(simulation_harness simulation_test 96)
-add_test(NAME simulation_seeds COMMAND simulate --count 1000 --expect-timeout 17 129)
+add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)
 add_test(NAME simulation_seeds_size_limits COMMAND simulate --seed 250000000 --count 20)
 add_test(NAME simulation_seeds_write_log COMMAND simulate --seed 500000000 --count 200)

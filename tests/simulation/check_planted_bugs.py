@@ -32,8 +32,6 @@ def run_seeds(program: Path, first_seed: int, seed_count: int, job_count: int) -
     """Returns the message of each failed seed. Stops soon after the first failure."""
     options = {"seed": first_seed, "count": seed_count, "jobs": job_count, "max-failures": 1}
     command = [str(program), *(f"--{name}={value}" for name, value in options.items())]
-    # A write's timeout at io_timeout=0.3s is an open bug, and so detects no planted one.
-    command += ["--expect-timeout", *map(str, range(first_seed, first_seed + seed_count))]
     output = subprocess.run(command, capture_output=True, text=True).stdout
     return {int(seed): text for seed, text in re.findall(r"FAILED seed=(\d+) (.*)", output)}
 

@@ -8,7 +8,6 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <map>
-#include <set>
 #include <thread>
 
 #include "base/log.h"
@@ -27,7 +26,6 @@ struct Options {
   uint64_t seed_count = 1;
   unsigned job_count = std::min(std::thread::hardware_concurrency(), 8U);
   uint64_t maximum_failures = 20;
-  std::set<uint64_t> expected_timeout_seeds;
   bool checks_determinism = false;
   bool is_verbose = false;
 };
@@ -37,7 +35,7 @@ struct Progress {
   std::atomic<uint64_t> started_count;
   std::atomic<uint64_t> passed_count;
   std::atomic<uint64_t> failed_count;
-  std::atomic<uint64_t> repeated_count;
+  std::atomic<uint64_t> saturated_count;
   std::atomic<uint64_t> request_count;
   std::atomic<uint64_t> cutover_count;
   std::atomic<uint64_t> floor_count;
@@ -53,23 +51,16 @@ void report_failed_seed(Progress& progress, uint64_t seed, std::string_view mess
   std::fflush(stdout);
 }
 
-/// The symptom of the open bug journal/bugs/journal-7-write-timeout-in-burst.md.
-bool is_short_write_timeout(std::string_view failure) {
-  return failure.contains("request failed: ") && failure.contains("is_write=true") &&
-         failure.contains("io_timeout=0.3s");
-}
-
 void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   ScenarioResult result = run_scenario(seed);
   if (options.checks_determinism && run_scenario(seed).trace_hash != result.trace_hash) {
     result.failure = "a second run has another trace hash";
   }
   if (options.seed_count == 1) fmt::print("seed={} trace_hash={:016x}\n", seed, result.trace_hash);
-  // The timeout is an expected failure, but the seed must then pass without its long requests.
-  if (result.failure && is_short_write_timeout(*result.failure)) {
-    fmt::print("XFAIL seed={} with long requests: {}\n", seed, *result.failure);
-    ++progress.repeated_count;
-    result = run_scenario(seed, /*keeps_long_requests=*/false);
+  if (result.saturation_timeout_count > 0) {
+    fmt::print("SATURATED seed={} timeout_count={}\n", seed, result.saturation_timeout_count);
+    std::fflush(stdout);
+    ++progress.saturated_count;
   }
   progress.request_count += result.request_count;
   progress.cutover_count += result.cutover_count;
@@ -79,9 +70,6 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   progress.virtual_milliseconds += result.virtual_milliseconds;
   if (!result.failure) {
     ++progress.passed_count;
-  } else if (options.expected_timeout_seeds.contains(seed) &&
-             is_short_write_timeout(*result.failure)) {
-    fmt::print("XFAIL seed={} {}\n", seed, *result.failure);
   } else {
     report_failed_seed(progress, seed, *result.failure);
   }
@@ -131,10 +119,10 @@ int run_seeds(const Options& options) {
     jobs[start_worker(options, progress, job)] = job;
   }
   print_summary(progress);
-  const uint64_t maximum_repeated_count = 3 + options.seed_count / 100;
-  if (progress.repeated_count > maximum_repeated_count) {
-    fmt::print("FAILED: {} seeds had the known write timeout, expected at most {}\n",
-               progress.repeated_count.load(), maximum_repeated_count);
+  const uint64_t maximum_saturated_count = 3 + options.seed_count / 100;
+  if (progress.saturated_count > maximum_saturated_count) {
+    fmt::print("FAILED: {} seeds had write timeouts beside a saturated disk, expected at most {}\n",
+               progress.saturated_count.load(), maximum_saturated_count);
     return 1;
   }
   return progress.failed_count == 0 ? 0 : 1;
@@ -154,8 +142,6 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1U, evac::simulation::kMaximumJobCount));
   app.add_option("--max-failures", options.maximum_failures, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
-  app.add_option("--expect-timeout", options.expected_timeout_seeds,
-                 "Seeds in which a write is expected to exceed io_timeout=0.3s");
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare the trace hashes");
   app.add_flag("--verbose", options.is_verbose, "Log every request, fault and map change");

@@ -160,6 +160,14 @@ Result<void> CopyMonitor::check_retained_versions(DiskId id, const BlockStore& s
   return {};
 }
 
+std::vector<BlockStore*> CopyMonitor::list_open_stores() const {
+  std::vector<BlockStore*> stores;
+  for (const auto& [uuid, disk] : disks_) {
+    if (disk.store != nullptr) stores.push_back(disk.store);
+  }
+  return stores;
+}
+
 void CopyMonitor::observe_open(BlockStore& store) {
   DiskContents& disk = disks_[store.get_uuid()];
   log_message(LogLevel::debug, "opened store: uuid={}", store.get_uuid());

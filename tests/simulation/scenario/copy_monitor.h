@@ -56,6 +56,7 @@ class CopyMonitor : public StoreObserver {
   void clear_exemptions();
   void force_reclamation(bool is_forced) { is_reclamation_forced_ = is_forced; }
   size_t get_floor_count() const { return floors_.size(); }
+  std::vector<BlockStore*> list_open_stores() const;
   /// Returns an error if an open store holds space that the map does not account for.
   Result<void> check_space() const;
 

@@ -34,14 +34,18 @@ class Supervisor {
     EVAC_CO_TRY(co_await testbed_.snapshots.create_initial_snapshots(network_));
     co_await run_fault_phase();
     testbed_.plan.burst_period = kPollInterval;
-    if (!testbed_.plan.keeps_long_requests) testbed_.plan.range_probability = 0;
     co_await sleep_for(kFaultExpiryTime);
 
     EVAC_CO_TRY(co_await wait_until_success("recovery", &Supervisor::check_recovery));
+    TaskScope sampling;
+    if (testbed_.plan.io_timeout == SaturationMonitor::kIoTimeout) {
+      sampling.spawn(testbed_.workload.get_saturation_monitor().run());
+    }
     testbed_.workload.require_success();
     co_await sleep_for(3 * testbed_.plan.burst_period);
     EVAC_CO_TRY(co_await testbed_.snapshots.replace_snapshot(network_));
     EVAC_CO_TRY(co_await wait_until_success("stop of clients", &Supervisor::check_clients_stopped));
+    sampling.cancel_all();
     // The verification rewrites every block, which would hide the damage that remains.
     EVAC_CO_TRY(co_await wait_until_success("cleanup", &Supervisor::check_final_state));
     EVAC_CO_TRY(co_await testbed_.snapshots.verify_snapshots(network_));
@@ -160,9 +164,8 @@ Task<void> supervise_run(Testbed& testbed, Network& network, bool& is_complete) 
 
 }  // namespace
 
-ScenarioResult run_scenario(uint64_t seed, bool keeps_long_requests) {
+ScenarioResult run_scenario(uint64_t seed) {
   Testbed testbed(seed);
-  testbed.plan.keeps_long_requests = keeps_long_requests;
   Simulator& simulator = testbed.simulator;
   bool is_complete = false;
   const Machine supervisor(simulator, testbed.fabric, "supervisor", [&](Network& network) {
@@ -185,6 +188,7 @@ ScenarioResult run_scenario(uint64_t seed, bool keeps_long_requests) {
           .floor_count = testbed.monitor.get_floor_count(),
           .migration_count = testbed.workload.get_migration_count(),
           .snapshot_count = testbed.snapshots.count_ready_snapshots(),
+          .saturation_timeout_count = testbed.workload.get_saturation_timeout_count(),
           .virtual_milliseconds = static_cast<uint64_t>(simulator.get_elapsed() / 1ms)};
 }
 

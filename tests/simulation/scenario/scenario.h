@@ -15,12 +15,13 @@ struct ScenarioResult {
   uint64_t floor_count = 0;
   uint64_t migration_count = 0;
   uint64_t snapshot_count = 0;
+  /// The writes that have timed out after the faults, beside a saturated disk.
+  uint64_t saturation_timeout_count = 0;
   uint64_t virtual_milliseconds = 0;
 };
 
 /// Runs the cluster, clients, operator and faults of `seed`, and all checks; see
-/// docs/development/simulation.md. Without `keeps_long_requests`, no long request follows the
-/// faults.
-ScenarioResult run_scenario(uint64_t seed, bool keeps_long_requests = true);
+/// docs/development/simulation.md.
+ScenarioResult run_scenario(uint64_t seed);
 
 }  // namespace evac::simulation

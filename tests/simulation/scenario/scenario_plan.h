@@ -53,8 +53,6 @@ struct ScenarioPlan {
   double trim_probability = 0;
   /// That a request covers up to the whole volume, and not only up to three blocks.
   double range_probability = 0;
-  /// If false, `range_probability` becomes 0 when the faults end.
-  bool keeps_long_requests = true;
   /// That a worker reads a volume sequentially, which starts the read-ahead of hard disks.
   double scan_probability = 0;
   double cancel_probability = 0;

@@ -202,6 +202,12 @@ void Workload::check_error(Session& session, const Request& request, const Error
   session.is_fenced |= is_fenced;
   if (is_fenced || is_disconnected || volume.is_deleted || (is_unavailable && !is_success_required))
     return;
+  const bool awaits_write = request.is_write || error.message.contains("for an earlier write");
+  if (awaits_write && error.message.contains("io_timeout=") &&
+      saturation_.has_saturated_disk(plan_.layout.write_log.has_value())) {
+    ++saturation_timeout_count_;
+    return;
+  }
   simulator_.report_failure(fmt::format("request failed: volume={} block={} is_write={}: {}",
                                         volume.record.id, request.first_block, request.is_write,
                                         error.message));

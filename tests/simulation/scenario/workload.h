@@ -5,6 +5,7 @@
 #include "simulation/scenario/copy_monitor.h"
 #include "simulation/scenario/linearizability.h"
 #include "simulation/scenario/ownership_monitor.h"
+#include "simulation/scenario/saturation_monitor.h"
 #include "simulation/scenario/scenario_plan.h"
 
 namespace evac::simulation {
@@ -54,8 +55,12 @@ class Workload {
 
   /// The program of a client machine: random requests to every volume.
   Task<void> run_client(Network& network, size_t client_index);
-  /// Requests that start from now on must succeed, unless their writer is fenced.
+  /// Requests that start from now on must succeed, unless their writer is fenced, or a write
+  /// exceeds SaturationMonitor::kIoTimeout beside a saturated disk.
   void require_success() { is_success_required_ = true; }
+  SaturationMonitor& get_saturation_monitor() { return saturation_; }
+  /// Returns the number of such writes.
+  uint64_t get_saturation_timeout_count() const { return saturation_timeout_count_; }
   /// Starts no further random requests. Returns whether all earlier ones have ended.
   bool try_stopping();
   bool is_stopping() const { return is_stopping_; }
@@ -122,6 +127,8 @@ class Workload {
   uint64_t successful_count_ = 0;
   uint64_t migration_count_ = 0;
   size_t active_count_ = 0;
+  SaturationMonitor saturation_{monitor_};
+  uint64_t saturation_timeout_count_ = 0;
   bool is_success_required_ = false;
   bool is_stopping_ = false;
 };
