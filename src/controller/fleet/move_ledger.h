@@ -54,7 +54,10 @@ class MoveLedger {
   void set_planned_budget(DiskId disk, uint64_t size_bytes) {
     get_account(disk).budget_bytes = size_bytes;
   }
+  void set_last_wave(bool is_last_wave) { is_last_wave_ = is_last_wave; }
 
+  /// True if all remaining moves can run at once. The slowest copy then decides when they end.
+  bool is_last_wave() const { return is_last_wave_; }
   /// Returns the bytes that the disk will hold once its copies have ended.
   uint64_t get_committed_bytes(DiskId disk) const { return get_account(disk).committed_bytes; }
   uint64_t get_planned_budget(DiskId disk) const { return get_account(disk).budget_bytes; }
@@ -102,6 +105,7 @@ class MoveLedger {
   /// Exponentially decaying sums over the completed copies.
   double copied_bytes_ = 0;
   double copy_seconds_ = 0;
+  bool is_last_wave_ = false;
 };
 
 }  // namespace evac

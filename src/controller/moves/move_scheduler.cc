@@ -162,6 +162,7 @@ Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
   std::vector<ExtentId> candidates = co_await collect_candidates();
   candidate_count_ = candidates.size();
   Queues queues;
+  size_t waiting_count = 0;
   LoopSlicer slicer(kExtentsPerRound);
   // NOLINTNEXTLINE(modernize-loop-convert): the loop appends candidates.
   for (size_t index = 0; index < candidates.size(); ++index) {
@@ -183,6 +184,7 @@ Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
       // A random order spreads the moves over all disks.
       std::deque<ExtentId>& queue = queues[urgency->rank];
       queue.push_back(extent);
+      waiting_count += moves_.contains(extent) ? 0 : 1;
       std::swap(queue.back(), queue[get_random().draw_below(queue.size())]);
     }
   }
@@ -193,6 +195,7 @@ Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
   }
   queues_ = std::move(queues);
   if (renews_budgets) renew_budgets();
+  controller_.fleet.get_ledger().set_last_wave(moves_.size() + waiting_count <= move_limit_);
   for (auto deferral = deferrals_.begin(); deferral != deferrals_.end();) {
     const ExtentId extent = deferral->first;
     deferral = classify(extent) ? std::next(deferral) : deferrals_.erase(deferral);
@@ -372,6 +375,8 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
     deferral.blocking_error = error;
     return;
   }
+  // Clients can interrupt a long copy many times, and it keeps its progress.
+  if (error.code == ErrorCode::conflict && move.is_copying()) deferral.failure_count = 0;
   const Duration delay = kFirstRetryDelay * (1U << std::min(deferral.failure_count++, 8U));
   deferral.retry_time =
       get_now() + std::min(delay, kMaximumRetryDelay) + kRetryDelayPerDeferral * deferrals_.size();

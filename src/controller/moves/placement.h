@@ -70,6 +70,9 @@ bool has_free_space(const Fleet& fleet, DiskId disk, uint64_t size_bytes, SpaceC
 size_t renew_planned_budgets(Fleet& fleet);
 /// Returns the number of concurrent moves per target disk that keeps the disks busy.
 uint64_t get_moves_per_disk(const ClusterRecord& cluster);
+/// Returns the remaining work of the disk's copies plus `added_work`, in extents, weighted by the
+/// slowdown of its server.
+double get_copy_load(const Fleet& fleet, DiskId disk, double added_work = 0);
 ReplicaSet replace_disk(ReplicaSet disks, DiskId source, DiskId target);
 DiskClass get_disk_class(const MapState& state, VolumeId volume);
 /// Returns "disk", "hdd disk" or "ssd disk". A fleet of only that kind needs no qualifier.
@@ -101,8 +104,10 @@ class Placement {
                                DiskId excluded_disk = DiskId::none) const;
   /// Replaces one flagged member, or two of three: an extent at risk reserves all the space that it
   /// needs to end its exposure, and keeps its last flagged copy until the others have too.
+  /// With `replaces_pair`, it replaces two of two as well, if the targets have room to spare.
   ReplicaSet choose_drain_set(const ExtentEntry& entry, uint64_t size_bytes,
-                              DiskId excluded_disk = DiskId::none) const;
+                              DiskId excluded_disk = DiskId::none,
+                              bool replaces_pair = false) const;
   /// Like `improve_write_set`, for the first constraint on classes, batches and models that has a
   /// move.
   ReplicaSet choose_rebalanced_set(const ExtentEntry& entry, uint64_t size_bytes,

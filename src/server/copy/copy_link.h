@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "net/rpc/rpc_client.h"
@@ -62,6 +63,7 @@ class CopyTarget {
       if (--pull_counts_[get_copy_rank(priority)] == 0) pulls_ended_.notify_all();
     });
   }
+  size_t count_pulls() const { return std::reduce(pull_counts_.begin(), pull_counts_.end()); }
   bool has_more_urgent_pull(IoPriority priority) const;
   Task<bool> wait_for_more_urgent_pulls(IoPriority priority, TimePoint deadline) {
     return pulls_ended_.wait_until(deadline,

@@ -22,10 +22,12 @@ class CopyTimer {
     return to_seconds(durations_[std::to_underlying(stage)] +
                       (stage == stage_ ? get_now() - entry_time_ : Duration(0)));
   }
+  Duration get_age() const { return get_now() - start_time_; }
 
  private:
   CopyStage stage_ = CopyStage::tables;
-  TimePoint entry_time_ = get_now();
+  TimePoint start_time_ = get_now();
+  TimePoint entry_time_ = start_time_;
   std::array<Duration, std::to_underlying(CopyStage::read_back) + 1> durations_{};
 };
 

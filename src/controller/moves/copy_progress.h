@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "controller/fleet/fleet.h"
+#include "runtime/runtime.h"
+
+namespace evac {
+
+/// A smaller copy mostly waits for seeks and round trips, so its rate says nothing about a server.
+inline constexpr uint64_t kMinimumMeasuredCopySize = 32 * kMiB;
+/// A server with this slowdown contributes little to a drain, and prolongs the risk of its extents.
+inline constexpr double kSevereSlowdown = 4;
+
+/// Follows the polls of one copy. It passes them to CopyRates, and estimates whether another target
+/// would end sooner, although that starts over.
+class CopyProgress {
+ public:
+  /// If `is_resumed`, the first poll can report the blocks of an earlier move.
+  CopyProgress(Fleet& fleet, DiskId target, bool is_resumed) : fleet_(fleet), target_(target) {
+    if (!is_resumed) start_ = sample_ = lag_start_ = {get_now(), 0};
+  }
+
+  /// `copied_bytes` is the total that the target reports.
+  void record_poll(DiskId source, uint64_t copied_bytes);
+  /// True if `new_target` would copy `size_bytes` clearly sooner than the present target copies
+  /// `remaining_bytes`. DiskId::none stands for a target that is not slow.
+  bool is_restart_faster(DiskId source, DiskId new_target, uint64_t remaining_bytes,
+                         uint64_t size_bytes) const;
+
+ private:
+  struct Checkpoint {
+    TimePoint time;
+    uint64_t copied_bytes = 0;
+  };
+
+  /// Returns the bytes a second that CopyRates predicts, or 0. `target` is as in is_restart_faster.
+  double get_expected_rate(DiskId source, DiskId target) const;
+
+  Fleet& fleet_;
+  DiskId target_;
+  uint64_t copied_bytes_ = 0;
+  std::optional<Checkpoint> start_;
+  /// The end of the last sample for CopyRates.
+  Checkpoint sample_;
+  /// Since then, the copy has had less than half of the expected rate.
+  Checkpoint lag_start_;
+};
+
+}  // namespace evac
