@@ -42,6 +42,8 @@ Task<Result<ClusterStatus>> StatusService::get_status(const GetStatusRequest& re
   co_await processes_.refresh_members();
   EVAC_CO_TRY(co_await prepare_fleet_read(controller_, request.allows_outdated_map));
   const Semaphore::Permit permit = co_await status_computation_.acquire();
+  // At a high priority, all waiting callers would otherwise be served in one round.
+  co_await yield_round();
   if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
   const bool was_unconfirmed = controller_.fleet.count_unconfirmed_absences() > 0;
   ClusterStatus status = co_await compute_status(controller_);
