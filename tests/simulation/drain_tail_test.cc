@@ -36,6 +36,20 @@ class DrainTailTest : public ScriptedExtentTest {
     co_return co_await fill_extent(client, 0, block_count);
   }
 
+  /// Fills every extent of a volume that has a copy on `entry.current[0]`, so that the drain of
+  /// that disk measures all servers.
+  Task<Result<void>> fill_extents_of_one_disk(VolumeClient& client) {
+    constexpr uint32_t kExtentCount = 14;
+    extent = {EVAC_CO_TRY(co_await create_volume(client, "volume", kExtentCount * kCopySize)).id,
+              0};
+    entry = *map.find_entry(extent);
+    for (uint32_t index = 0; index < kExtentCount; ++index) {
+      if (!map.find_entry({extent.volume, index})->has_member(entry.current[0])) continue;
+      EVAC_CO_TRY(co_await fill_extent(client, index));
+    }
+    co_return {};
+  }
+
   /// Returns once the transition of `extent` is open.
   Task<void> start_drain(VolumeClient& client, std::vector<DiskId> disks, TaskScope& commands) {
     commands.spawn(send_drain(client, std::move(disks)));
@@ -137,15 +151,8 @@ TEST_F(SecondSourceTest, BlockThatOnlySecondMemberHasIsCopied) { drain_beside_co
 TEST_F(DrainTailTest, CopyLeavesTargetWhoseLinkIsMuchSlowerThanThoseOfOtherServers) {
   script_timeout = 10min;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const VolumeId volume =
-        EVAC_CO_TRY(co_await create_volume(client, "volume", 14 * kCopySize)).id;
-    const DiskId flagged = map.find_entry({volume, 0})->current[0];
-    for (uint32_t index = 0; index < 14; ++index) {
-      if (!map.find_entry({volume, index})->has_member(flagged)) continue;
-      EVAC_CO_TRY(co_await fill_extent(client, index));
-    }
-    extent = {volume, 0};
-    entry = *map.find_entry(extent);
+    EVAC_CO_TRY(co_await fill_extents_of_one_disk(client));
+    const DiskId flagged = entry.current[0];
     for (const auto& [disk, record] : map.get_disks()) limit_link(disk, 5e6);
     TaskScope commands;
     co_await start_drain(client, {flagged}, commands);
@@ -157,6 +164,31 @@ TEST_F(DrainTailTest, CopyLeavesTargetWhoseLinkIsMuchSlowerThanThoseOfOtherServe
     EXPECT_LT((get_now() - start_time) / 1s, 100);
     EXPECT_FALSE(map.find_entry(extent)->has_member(slow_target));
     const ReplicaSet disks = map.find_entry(extent)->current;
+    for (const DiskId disk : disks) expect_complete_copy(disk);
+    co_return {};
+  });
+}
+
+TEST_F(DrainTailTest, DrainReplacesMemberThatFetchesMissedWritesSlowly) {
+  script_timeout = 30min;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await fill_extents_of_one_disk(client));
+    const DiskId slow_member = entry.current[1];
+    get_server(slow_member).pause_process();
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await fill_extent(client, 0));
+    // The missed writes take that link 112 s.
+    for (const auto& [disk, record] : map.get_disks())
+      limit_link(disk, disk == slow_member ? 3e5 : 5e6);
+    get_server(slow_member).resume_process();
+    co_await sleep_for(kStartTime);
+    EXPECT_TRUE(contains_disk(map.find_entry(extent)->get_write_set(), slow_member));
+    const TimePoint start_time = get_now();
+    co_await send_drain(client, {entry.current[0]});
+    while (map.find_entry(extent)->has_member(entry.current[0])) co_await sleep_for(100ms);
+    EXPECT_LT((get_now() - start_time) / 1s, 100);
+    const ReplicaSet disks = map.find_entry(extent)->current;
+    EXPECT_FALSE(contains_disk(disks, slow_member));
     for (const DiskId disk : disks) expect_complete_copy(disk);
     co_return {};
   });

@@ -82,4 +82,13 @@ bool CopyProgress::is_restart_faster(DiskId source, DiskId new_target, uint64_t 
          rate * (kMinimumRestartGain * restart_seconds + kRestartSeconds);
 }
 
+bool CopyProgress::is_catch_up_slow(uint64_t copied_bytes, uint64_t size_bytes) const {
+  const double rate =
+      fleet_.get_copy_rates().get_reference_rate(fleet_.get_disk(target_).record.kind);
+  const double seconds = to_seconds(get_age());
+  return copied_bytes > 0 && seconds >= kMinimumLagSeconds &&
+         rate * seconds >= std::max(kMinimumLagShare * static_cast<double>(size_bytes),
+                                    kSevereSlowdown * static_cast<double>(copied_bytes));
+}
+
 }  // namespace evac

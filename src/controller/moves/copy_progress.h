@@ -28,6 +28,10 @@ class CopyProgress {
   /// `remaining_bytes`. DiskId::none stands for a target that is not slow.
   bool is_restart_faster(DiskId source, DiskId new_target, uint64_t remaining_bytes,
                          uint64_t size_bytes) const;
+  /// For a member that fetches the writes which it has missed, and has `copied_bytes` so far. True
+  /// if that has been so slow for so long that a copy of `size_bytes` is likely to end sooner.
+  bool is_catch_up_slow(uint64_t copied_bytes, uint64_t size_bytes) const;
+  Duration get_age() const { return get_now() - creation_time_; }
 
  private:
   struct Checkpoint {
@@ -40,6 +44,7 @@ class CopyProgress {
 
   Fleet& fleet_;
   DiskId target_;
+  TimePoint creation_time_ = get_now();
   uint64_t copied_bytes_ = 0;
   std::optional<Checkpoint> start_;
   /// The end of the last sample for CopyRates.
