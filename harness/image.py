@@ -200,15 +200,13 @@ def prepare_image(cluster: BenchCluster, shape: Shape, parent_directory: Path) -
 
 
 def restore_image(
-    cluster: BenchCluster, image_directory: Path, disk_model: str, read_cache_bytes: int | None = 0
+    cluster: BenchCluster, image_directory: Path, disk_model: str, read_cache_bytes: int = 0
 ) -> None:
-    """`read_cache_bytes` is for each disk, and None for a release without that cache.
+    """`read_cache_bytes` is for each disk.
 
     The default cache would hold an unrealistic share of the small working set.
     """
     copy_directory(image_directory, cluster.directory)
     for path in cluster.directory.glob("cluster/storage-*/config.toml"):
-        text = path.read_text()
-        if read_cache_bytes is not None:
-            text = f'read_cache_size = "{read_cache_bytes}"\n{text}'
+        text = f'read_cache_size = "{read_cache_bytes}"\n{path.read_text()}'
         path.write_text(re.sub(r'(simulated_disk_model = )"\w+"', rf'\1"{disk_model}"', text))

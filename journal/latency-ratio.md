@@ -31,3 +31,26 @@ A disk had counted as copying only after two adjacent requests, but a slow disk 
 a pause of the drain while a frame is 3 s old (1,482), and urgent rounds from 60% of the limit (1,090).
 
 A commit that waits up to 950 ms for another one had as many direct writes, and saved only 5% of the commits.
+
+## More copying at the same ratio
+
+The storm's read p99 is at its limit, so only changes that cost no latency can raise its rate. **Simulated** with `store_benchmark storm`, for 200 s and one seed, from 20.27 MB/s at a read ratio of 1.174:
+
+| Change | MB/s | Ratio | Verdict |
+|---|---|---|---|
+| The wait follows a mean of 128 service times instead of 8 | 20.53 | 1.165 | Kept. Unequal waits cancelled the stagger of a tied read, so two replicas started it. |
+| Destaging waits up to 200 ms for a client's interruption | 20.52 | 1.171 | Kept |
+| Both, and commits wait likewise | 20.78 | 1.167 | The commits add nothing. |
+| The first, and three reads may wait instead of one | 20.95 | 1.177 | Kept, with a wait that is a tenth shorter |
+| The three together, as built | 20.8 | 1.16 | |
+| Destaging every 3 or 4 s | 20.57; 20.71 | 1.175 | A lost ring would lose more. |
+| A wait of 1.3 times the former one | 21.14 | 1.226 | Real processes need that margin. |
+| Each disk is a preferred reader for a random 15%, 30% or 50% of the time, and otherwise waits 10, 11 or 14 ms | 21.41; 21.21; 20.95 | 1.21; 1.22; 1.28 | No better than a longer wait |
+| Four slots in the request that seeks back | 20.59 | 1.174 | No gain over the first row |
+
+The model has no bindings. In a drain a server changes a host of its log every 4 s, for which each of its disks made two commits of its own. They now share those of destaging.
+
+## The disk's share and the window's
+
+The two were thought to add up on quiet, capped links, where the ratio is 1.3 to 1.4. But a disk spends its share only when it limits the drain, because a tied read otherwise finds a replica that is not copying.
+With copies that are paced from outside, the simulated read ratio is 0.94 at 1.4 MB/s, 0.98 at 7.2, 1.08 at 15.4 and 1.16 without a limit. Dropping the wait on an idle disk would thus gain nothing there (0.92), and was not built.

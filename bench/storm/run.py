@@ -41,7 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--repeats", type=int, default=1, help="runs of each scenario")
     add("--output-directory", type=Path, default=REPOSITORY_ROOT / "build/storm", help="results")
     add("--binary", type=Path, default=REPOSITORY_ROOT / "build/bin/evac", help="the program")
-    add("--other-binary", type=Path, help="runs before each run of --binary, without flash")
+    add("--other-binary", type=Path, help="runs before each run of --binary; 0.4 or later")
     add("--directory", type=Path, default="/dev/shm/evac-storm", help="keeps the filled images")
     add("--disk-count", type=int, default=120, help="a multiple of --disks-per-server")
     add("--disks-per-server", type=int, default=20, help="on up to four threads")

@@ -112,12 +112,8 @@ def run_scenario(
     options: RunOptions,
 ) -> JsonObject:
     cache_bytes = round(options.read_cache_share * shape.get_addressed_bytes() / shape.disk_count)
-    is_own_build = cluster.binary == options.load_binary
-    flash_mib = options.flash_mib if is_own_build else 0
-    restore_image(
-        cluster, image_directory, scenario.disk_model, cache_bytes if is_own_build else None
-    )
-    configure_servers(cluster, flash_mib)
+    restore_image(cluster, image_directory, scenario.disk_model, cache_bytes)
+    configure_servers(cluster, options.flash_mib)
     trace_path = cluster.directory / "trace.csv"
     load_generator = BenchCluster(options.load_binary, cluster.directory)
     load_flags: JsonObject = {"prefilled": True, "state": cluster.directory / "state.json"}
@@ -161,7 +157,7 @@ def run_scenario(
                 **load_flags,
             )
     trace = RequestTrace(trace_path)
-    flash_limits = scenario.flash_limits if flash_mib else None
+    flash_limits = scenario.flash_limits if options.flash_mib else None
     minimums, maximums = flash_limits or (scenario.minimums, scenario.maximums)
     log_paths = list(cluster.path.glob("storage-*/process.log"))
     times = DiskTimes(log_paths, drain)

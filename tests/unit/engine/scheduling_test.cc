@@ -259,6 +259,15 @@ TEST(StormSchedulingTest, CopiesKeepClientP99WithinLatencyRatio) {
   }
 }
 
+TEST(StormSchedulingTest, VerifiedCopiesReachTheirRateAtTheReferenceLoad) {
+  const StormModelOptions options{.duration = 120s, .has_read_back = true};
+  const StormFigures before = StormModel(options).measure_phase(false);
+  const StormFigures during = StormModel(options).measure_phase(true);
+  EXPECT_GE(during.copy_bytes_per_second, 20.5e6);
+  // Real processes need the rest of the ratio for their jitter.
+  EXPECT_LE(during.read_p99_ms, 1.19 * before.read_p99_ms);
+}
+
 TEST(StormSchedulingTest, PlannedCopiesYieldToOverload) {
   const StormModelOptions options{.load_factor = 3, .duration = 30s};
   const StormFigures before = StormModel(options).measure_phase(false);

@@ -719,6 +719,25 @@ TEST(HardDiskLogTest, RotatesOverEligibleDisksOnly) {
   }
 }
 
+TEST(HardDiskLogTest, ChangesOfHostShareTheCommitsOfDestaging) {
+  LoggedServer server(5, /*has_flash=*/false, /*seed=*/0, /*disk_size=*/256 * kMiB);
+  server.options.host_replacement_interval = server.options.binding_lead_time;
+  server.restart();
+  server.disks[4].store->set_log_host_eligible(false);
+  server.bind_disk(4);
+  std::set<uint64_t> sequences;
+  server.disks[4].store->set_commit_observer(
+      [&](const store::CommitPosition& position) { sequences.insert(position.sequence); });
+  const uint64_t direct_count = server.get_statistics(4).direct_write_count;
+  constexpr Duration kDuration = 100s;
+  for (const TimePoint end_time = get_now() + kDuration; get_now() < end_time;) {
+    ASSERT_TRUE(server.write(4, make_data_block(0, ++server.binding_counter)));
+    server.runtime.run_for(50ms);
+  }
+  EXPECT_EQ(server.get_statistics(4).direct_write_count, direct_count);
+  EXPECT_LE(std::ssize(sequences), kDuration / server.options.destaging_interval * 11 / 10);
+}
+
 /// Returns the bytes that the ring of one of five disks takes while it reads at `priority`.
 uint64_t measure_hosted_bytes(IoPriority priority) {
   LoggedServer server(5, /*has_flash=*/false);

@@ -4,8 +4,9 @@
 
 namespace evac::store {
 
-LogBindings::LogBindings(const Layout& layout, Metadata& metadata, WriteLog* log)
-    : layout_(layout), metadata_(metadata), log_(log) {
+LogBindings::LogBindings(const Layout& layout, Metadata& metadata, const LoggedWrites& writes,
+                         WriteLog* log)
+    : layout_(layout), metadata_(metadata), writes_(writes), log_(log) {
   if (log_ == nullptr) return;
   std::vector<uint64_t> streams;
   std::ranges::transform(metadata_.get_log_state().position.bindings, std::back_inserter(streams),
@@ -99,10 +100,10 @@ void LogBindings::update_bindings(bool is_writing) {
     Binding& binding = *it++;
     const bool is_needed = is_selected(binding) || (!has_successor && is_active(binding));
     if (binding.state == State::bound && !is_needed) binding.state = State::leaving;
-    if (binding.state == State::leaving && binding.sent_end <= binding.first_frame) {
+    if (binding.can_unbind()) {
       binding.state = State::unbound;
       binding.position = append_position(get_first_frame());
-      journal.schedule_commit();
+      schedule_commit();
       if (!binding.ring->is_usable() || log_->is_stopping()) journal.request_commit();
     }
     if ((binding.state == State::listing && !is_needed) ||
@@ -129,8 +130,13 @@ Task<void> LogBindings::bind_stream(std::shared_ptr<RingHandle> ring, uint64_t s
   const bool has_other_binding = select_binding() != nullptr;
   binding->state = State::bound;
   binding->position = append_position(get_first_frame());
-  metadata_.get_journal().schedule_commit();
+  schedule_commit();
   if (!has_other_binding) metadata_.get_journal().request_commit();
+}
+
+void LogBindings::schedule_commit() {
+  if (std::ranges::count(writes_.get_frames(), FrameState::logged, &Frame::state) > 0) return;
+  metadata_.get_journal().schedule_commit();
 }
 
 void LogBindings::erase_binding(uint64_t stream) {
@@ -161,24 +167,30 @@ JournalPosition LogBindings::append_position(uint64_t first_frame) {
   return metadata_.append_log_position(position);
 }
 
-Task<Result<uint64_t>> LogBindings::commit_positions(const LoggedWrites& writes) {
+Task<Result<uint64_t>> LogBindings::commit_positions() {
   if (is_replaying()) {
     EVAC_CO_TRY(co_await end_replay());
-    co_return writes.get_end_number();
+    co_return writes_.get_end_number();
   }
   const auto find_unresolved_number = [&](const auto& is_selected) {
-    const auto frame = std::ranges::find_if(writes.get_frames(), [&](const Frame& candidate) {
+    const auto frame = std::ranges::find_if(writes_.get_frames(), [&](const Frame& candidate) {
       return candidate.state != FrameState::resolved && is_selected(candidate);
     });
-    return frame != writes.get_frames().end() ? frame->number : writes.get_end_number();
+    return frame != writes_.get_frames().end() ? frame->number : writes_.get_end_number();
   };
   const uint64_t first_frame = find_unresolved_number([](const Frame& /*frame*/) { return true; });
+  std::vector<Binding*> unbound;
   for (Binding& binding : bindings_) {
     binding.first_frame = find_unresolved_number(
         [&](const Frame& frame) { return frame.stream == binding.stream || frame.stream == 0; });
+    if (!binding.can_unbind()) continue;
+    binding.state = State::unbound;
+    unbound.push_back(&binding);
   }
+  const JournalPosition position = append_position(first_frame);
+  for (Binding* binding : unbound) binding->position = position;
   const std::list<Binding> committed = bindings_;
-  EVAC_CO_TRY(co_await metadata_.get_journal().commit(append_position(first_frame)));
+  EVAC_CO_TRY(co_await metadata_.get_journal().commit(position));
   for (const Binding& binding : committed) {
     if (binding.sent_end == 0) continue;
     binding.ring->post_function([stream = binding.stream, end = binding.first_frame](

@@ -24,6 +24,8 @@ class LogBindings {
   };
 
   struct Binding {
+    bool can_unbind() const { return state == State::leaving && sent_end <= first_frame; }
+
     std::shared_ptr<RingHandle> ring;
     uint64_t stream = 0;
     State state = State::listing;
@@ -36,7 +38,7 @@ class LogBindings {
   };
 
   /// Keeps the streams that the journal names needed, until the next change of the bindings.
-  LogBindings(const Layout& layout, Metadata& metadata, WriteLog* log);
+  LogBindings(const Layout& layout, Metadata& metadata, const LoggedWrites& writes, WriteLog* log);
   LogBindings(const LogBindings&) = delete;
   ~LogBindings();
 
@@ -61,9 +63,9 @@ class LogBindings {
   /// True if a ring is filling, or if one with unreleased frames has failed.
   bool needs_destaging() const;
   bool has_full_ring() const;
-  /// Commits replay positions that pass the resolved frames of `writes`, and releases those frames
+  /// Commits replay positions that pass the resolved frames, and releases those frames
   /// in their rings. Returns the position of the disk. While is_replaying, all must be resolved.
-  Task<Result<uint64_t>> commit_positions(const LoggedWrites& writes);
+  Task<Result<uint64_t>> commit_positions();
   /// Tells the rings which streams to list.
   void publish_streams() const;
   std::vector<StreamPosition> list_acknowledged_positions() const;
@@ -71,6 +73,8 @@ class LogBindings {
  private:
   /// Appends the replay position `first_frame` with the present bindings.
   JournalPosition append_position(uint64_t first_frame);
+  /// Leaves the appended records to the commit of a destaging round, if one will follow.
+  void schedule_commit();
   Task<Result<void>> end_replay();
   bool is_active(const Binding& binding) const;
   uint64_t get_first_frame() const { return metadata_.get_log_state().position.first_frame; }
@@ -79,6 +83,7 @@ class LogBindings {
 
   const Layout& layout_;
   Metadata& metadata_;
+  const LoggedWrites& writes_;
   /// Null if the store has no write log.
   WriteLog* log_;
   std::list<Binding> bindings_;
