@@ -54,3 +54,9 @@ The model has no bindings. In a drain a server changes a host of its log every 4
 
 The two were thought to add up on quiet, capped links, where the ratio is 1.3 to 1.4. But a disk spends its share only when it limits the drain, because a tied read otherwise finds a replica that is not copying.
 With copies that are paced from outside, the simulated read ratio is 0.94 at 1.4 MB/s, 0.98 at 7.2, 1.08 at 15.4 and 1.16 without a limit. Dropping the wait on an idle disk would thus gain nothing there (0.92), and was not built.
+
+## Reads on slow disks
+
+With all of the above, one simulated seed had a read ratio of 1.26. One request of such a disk is longer than the whole wait, so a drain now keeps no client waiting there. In four seeds
+the read p99 went from 124, 127, 125 and 132 ms to 125, 123, 125 and 129, at the same rate. The rest is the request in progress, which cannot be interrupted.
+A baseline of 40 s varied from 103 to 115 ms, so the test takes one of 120 s.

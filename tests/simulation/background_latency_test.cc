@@ -72,7 +72,7 @@ class LargeSlowDiskDrainTest : public BackgroundLatencyTest {
 TEST_F(LargeSlowDiskDrainTest, DrainKeepsTheLatencyRatio) {
   run_loads({{.rate = 150, .volume_count = 1, .block_count = 4096}}, [&]() -> Task<Result<void>> {
     inject_all_disks({.latency = 40ms});
-    co_await sleep_for(50s);
+    co_await sleep_for(130s);
     EVAC_CO_TRY(co_await start_drain());
     const size_t copy_count = count_undrained_copies();
     co_await sleep_for(40s);
@@ -80,8 +80,8 @@ TEST_F(LargeSlowDiskDrainTest, DrainKeepsTheLatencyRatio) {
     co_return {};
   });
   for (const bool is_write : {false, true}) {
-    EXPECT_LT(get_latency_ms(is_write, 0.99, 50s, 90s),
-              1.25 * get_latency_ms(is_write, 0.99, 10s, 50s))
+    EXPECT_LT(get_latency_ms(is_write, 0.99, 130s, 170s),
+              1.25 * get_latency_ms(is_write, 0.99, 10s, 130s))
         << is_write;
   }
 }
