@@ -77,10 +77,10 @@ def wait_for_writes(guest):
     guest.run("[ ! -e /run/failed ]")
 
 
-def run_iscsi_tests(guest, names):
-    output = guest.run(f"iscsi-test-cu --dataloss --normal -t {names} {ISCSI_ARGUMENTS}")
+def run_iscsi_tests(guest, names, expected_failure_count=0):
+    output = guest.run(f"iscsi-test-cu --dataloss --normal -t {names} {ISCSI_ARGUMENTS} || true")
     run_count, failure_count = re.search(r"tests +\d+ +(\d+) +\d+ +(\d+)", output).groups()
-    assert int(run_count) > 0 and failure_count == "0", output
+    assert int(run_count) > 0 and int(failure_count) == expected_failure_count, output
 
 
 def test_initiators_continue_through_a_drain_and_a_failover(start_cluster, base_port, tmp_path):
@@ -107,6 +107,8 @@ def test_initiators_continue_through_a_drain_and_a_failover(start_cluster, base_
         second.run(f"! iscsi-inq -i iqn.2027-01.org.example:other {ISCSI_URL} && "
                    f"! iscsi-inq {ISCSI_ARGUMENTS.replace('1234', '4321')}")
         identity = second.run(f"iscsi-inq -e 1 -c 128 {ISCSI_ARGUMENTS}")
+        # A known issue: the kernel's target compares nothing.
+        run_iscsi_tests(second, "SCSI.Verify16.Mismatch", expected_failure_count=1)
         with drain_continuously(cluster):
             run_iscsi_tests(second, "SCSI.ReadCapacity16,SCSI.Unmap.VPD,SCSI.Write16.DpoFua")
             wait_until(lambda: cluster.get_status()["cutovers_total"] > 0, "a cutover")

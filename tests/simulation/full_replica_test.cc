@@ -74,8 +74,8 @@ class FullReplicaTest : public ScriptedExtentTest {
                                  uint32_t block_count = 1,
                                  ErrorCode expected_code = ErrorCode::no_space) {
     for (const DiskId disk : entry.current) client.get_directory().record_fullness(disk, false);
-    const Buffer data = Buffer::allocate(block_count * kBlockSize);
-    std::ranges::fill_n(data.data(), block_count * kBlockSize, std::byte{2});
+    Buffer data = Buffer::allocate(block_count * kBlockSize);
+    std::ranges::fill(data.get_span(), std::byte{2});
     const Result<void> result = co_await volume.write(index * kBlockSize, data);
     EXPECT_TRUE(!result && result.error().code == expected_code);
   }

@@ -79,10 +79,12 @@ TEST_F(LayerLeaseTest, LaggingControllerGrantsNoLease) {
   run_tenant([&](VolumeClient& tenant, const Connection&) -> Task<Result<void>> {
     const std::string host = get_server(entry.current[0]).get_host();
     const std::string lagging_host = cluster.get_controllers().back().get_host();
-    fabric.block_link(MapDatabase::kHost, lagging_host);
-    co_await sleep_for(kStartTime);
     cut_off_member(entry.current[0]);
     fabric.unblock_link(lagging_host, host);
+    // A controller does not answer a shard whose view is later than its own.
+    co_await sleep_for(kStartTime);
+    fabric.block_link(MapDatabase::kHost, lagging_host);
+    co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await take_snapshot());
     EXPECT_FALSE(co_await forge_write(tenant, entry.current[0]));
     co_return {};

@@ -4,6 +4,7 @@
 
 #include "map/ownership_migration.h"
 #include "runtime/signal.h"
+#include "support/expected_failure.h"
 
 namespace evac::ownership_test {
 namespace {
@@ -215,6 +216,12 @@ TEST_F(MigratedCacheTest, GuestIsRefusedIfTheWriterCanHaveWrittenBesideIt) {
   SessionIdentity writer{{kWriter, Generation{20}}, {}, "a"};
   EXPECT_EQ(open_session(writer), granted);
   EXPECT_FALSE(can_write(kSuccessor, 50));
+}
+
+TEST_F(MigratedCacheTest, WriterIsRefusedAfterAnotherProgramOfItsGatewayHasWritten) {
+  // Release 0.3 leaves this record whether the second program has written or only read.
+  migrate_record(false, kWriter, {{kWriter, kShared}, {kSuccessor, kShared}});
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(can_write(kWriter, 20)));
 }
 
 TEST_F(MigratedCacheTest, WriterThatHasReopenedAfterItsCleanCloseWrites) {
