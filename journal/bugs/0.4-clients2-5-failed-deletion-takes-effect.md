@@ -15,5 +15,20 @@ A deadline in the request would not cover a command that is interrupted before i
 
 **Cost.** A deletion that races with a session's first write must be repeated.
 
-**Still open.** The outcome of a failed command stays unknown. A shared volume has no claims, and the running owner of a volume that is deleted with `--force` makes no new one,
-so such a late deletion still takes their later writes with it.
+## Shared volumes and running owners
+
+That fix missed the writers that need no further claim: those of a shared volume, and the running owner. The latter needed no `--force` either, if it closed the volume before the request arrived.
+
+**Fix.** Such a deletion takes [two requests](../../docs/design/takeover.md#deletions). The first fences, and the second holds only if no session has started since.
+
+| Option | Why not |
+|---|---|
+| An age limit in cluster time | It leaves a window of that length, and a commit that etcd delays. |
+| Always go through the trash, and purge in a second request | The volume still disappears, and is purged a week later. |
+| Compare the replicas' latest versions with the lookup | A forced deletion beside a busy writer would never succeed. |
+| A field of its own for the preparation's id | A controller of 0.4 would keep it across a claim. `last_writer_activation` is unused after a fence, and every release overwrites it. |
+
+**Tests.** `PreparedDeletionTest`, `spec/deletion.pml` with four counterexamples, and `failed_deletion_takes_effect_later.py`.
+
+**Cost.** One more commit, and the wait for its fence. A late first request fences the writers of a command that has failed. The outcome of a failed command stays unknown, as in any network.
+A controller of 0.4 deletes at the first request.

@@ -6,6 +6,7 @@
 #include "client/exclusive_session.h"
 #include "client/shared_session.h"
 #include "client/volume_handle.h"
+#include "map/ownership.h"
 #include "map/snapshots.h"
 #include "map/volume_reference.h"
 #include "net/tls/certificate_registry.h"
@@ -81,6 +82,14 @@ Result<SnapshotRecord> select_snapshot(const OpenedVolume& volume, const std::st
 
 /// Fails unless a handle with `options` may use the present contents of `volume`.
 Result<void> check_head_access(const VolumeRecord& volume, const OpenOptions& options) {
+  // The record is later than the controller's answer to this open, or there is no answer.
+  if (volume.is_shared && !options.is_read_only && !options.is_query &&
+      find_pending_deletion(volume)) {
+    return make_error(ErrorCode::unavailable,
+                      "the deletion of volume '{}' has begun; a writable open needs a controller "
+                      "to cancel it",
+                      volume.name);
+  }
   const bool is_own_transfer = volume.transfer && options.token.id != TokenId::none &&
                                volume.transfer->token == options.token.id;
   if (is_own_transfer) return {};

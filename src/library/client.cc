@@ -11,6 +11,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/trash_messages.h"
+#include "protocol/volume_deletion.h"
 
 namespace evacstore {
 namespace {
@@ -166,8 +167,8 @@ evac::Result<evac::VolumeRecord> find_volume(const VolumeListing& listing,
 
 /// Uses connections of its own. Once they are closed, a controller discards a delayed copy of the
 /// request, which could otherwise take effect long after the call has failed.
-template <typename Request>
-ResultTask<void> change_volume(Executor& executor, Request request) {
+template <typename Sender>
+ResultTask<void> change_volume(Executor& executor, Sender send_requests) {
   evac::VolumeClient& client = executor.get_client();
   evac::RpcClientPool connections(executor.get_network());
   if (const auto& id = client.get_connections().get_cluster_id()) connections.bind_new_clients(*id);
@@ -176,24 +177,25 @@ ResultTask<void> change_volume(Executor& executor, Request request) {
     addresses.push_back(controller->get_address());
   }
   evac::ControllerClient controllers(connections, addresses);
-  EVAC_CO_TRY(co_await controllers.call(std::move(request), executor.get_io_timeout()));
+  EVAC_CO_TRY(co_await send_requests(controllers));
   co_return {};
 }
 
 ResultTask<void> raise_volume_size(Executor& executor, std::string name, uint64_t size_bytes) {
   const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor, name));
   const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
-  co_return co_await change_volume(
-      executor, evac::GrowVolumeRequest{volume.id, size_bytes, make_reference(volume)});
+  co_return co_await change_volume(executor, [&](evac::ControllerClient& controllers) {
+    return controllers.call(evac::GrowVolumeRequest{volume.id, size_bytes, make_reference(volume)},
+                            executor.get_io_timeout());
+  });
 }
 
 ResultTask<void> move_to_trash(Executor& executor, std::string name) {
   const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor, name));
   const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
-  co_return co_await change_volume(
-      executor, evac::DeleteVolumeRequest{.volume = volume.id,
-                                          .reference = make_reference(volume),
-                                          .last_claim = volume.sessions.last_claim});
+  co_return co_await change_volume(executor, [&](evac::ControllerClient& controllers) {
+    return request_deletion(controllers, volume, {.timeout = executor.get_io_timeout()});
+  });
 }
 
 }  // namespace
@@ -280,9 +282,11 @@ Result<Client> Client::open(const std::string& cluster_path, const ClientOptions
 Result<void> Client::create_volume(const std::string& name, uint64_t size_bytes,
                                    bool is_shared) const {
   const auto create = [&]() -> ResultTask<void> {
-    co_return co_await change_volume(
-        *executor_,
-        evac::CreateVolumeRequest{name, size_bytes, is_shared, evac::get_random().draw_uuid()});
+    co_return co_await change_volume(*executor_, [&](evac::ControllerClient& controllers) {
+      return controllers.call(
+          evac::CreateVolumeRequest{name, size_bytes, is_shared, evac::get_random().draw_uuid()},
+          executor_->get_io_timeout());
+    });
   };
   return run_command(*executor_, create());
 }

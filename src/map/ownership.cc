@@ -146,6 +146,17 @@ class OwnershipMachine {
     return {};
   }
 
+  OwnershipDecision operator()(const DeletionEvent& event) {
+    (*this)(EvictEvent{});
+    state_.last_writer_activation = event.id;
+    return {};
+  }
+
+  OwnershipDecision operator()(const SharedOpenEvent&) {
+    if (find_pending_deletion(volume_)) state_.last_writer_activation = {};
+    return {};
+  }
+
   OwnershipDecision operator()(const RebuildEvent&) {
     end_all_sessions(true);
     // The transfer to a shared volume has no session that would end, and its writes can be lost.
@@ -279,6 +290,12 @@ SessionPhase get_session_phase(const VolumeRecord& volume) {
 
 bool has_activation(const VolumeRecord& volume, Uuid activation_id) {
   return volume.sessions.activation && volume.sessions.activation->id == activation_id;
+}
+
+std::optional<Uuid> find_pending_deletion(const VolumeRecord& volume) {
+  const SessionState& state = volume.sessions;
+  if (state.last_writer != TokenId::none || state.last_writer_activation == Uuid()) return {};
+  return state.last_writer_activation;
 }
 
 bool is_fenced_client(const VolumeRecord& volume, const std::string& client) {

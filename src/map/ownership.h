@@ -76,6 +76,18 @@ struct ReleaseEvent {
 /// Fences the owner, if any, and makes every token ineligible.
 struct EvictEvent {};
 
+/// An EvictEvent that prepares a deletion. It is pending until the next claim, eviction or
+/// SharedOpenEvent, so no write is acknowledged while it is.
+struct DeletionEvent {
+  Uuid id;
+};
+
+/// Precedes a writable open of a shared volume that has a pending DeletionEvent.
+struct SharedOpenEvent {};
+
+/// Returns the id of the pending DeletionEvent, if any.
+std::optional<Uuid> find_pending_deletion(const VolumeRecord& volume);
+
 /// The record stems from a rebuild of the map, which can have missed claims. Makes every token
 /// ineligible, and keeps the owner.
 struct RebuildEvent {};
@@ -84,8 +96,9 @@ struct RebuildEvent {};
 /// and claims again before its next write.
 struct SnapshotBarrierEvent {};
 
-using OwnershipEvent = std::variant<ActivateEvent, ClaimEvent, BarrierEvent, ReleaseEvent,
-                                    EvictEvent, RebuildEvent, SnapshotBarrierEvent>;
+using OwnershipEvent =
+    std::variant<ActivateEvent, ClaimEvent, BarrierEvent, ReleaseEvent, EvictEvent, DeletionEvent,
+                 SharedOpenEvent, RebuildEvent, SnapshotBarrierEvent>;
 
 /// The numeric values are part of the wire format.
 enum class SessionOutcome : uint8_t {

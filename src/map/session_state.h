@@ -81,7 +81,8 @@ struct SessionState {
   bool is_initialized = false;
   /// Identifies a pending query whether any controller still receives the owner's reports.
   Revision challenge = Revision::none;
-  /// The latest activation of `last_writer`. Only its release ends the ownership.
+  /// The latest activation of `last_writer`. Only its release ends the ownership. Without a
+  /// `last_writer`, it is the id of a pending DeletionEvent.
   Uuid last_writer_activation;
   /// Of a migrated record: `last_writer` or one of `owner_tokens` has missed another session's
   /// writes unless its limit exceeds this.

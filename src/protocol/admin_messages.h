@@ -78,6 +78,10 @@ struct DeleteVolumeRequest {
   /// That of the sender's lookup. The request can arrive long after its sender has given up, and
   /// must not delete what a later session has written.
   std::optional<Generation> last_claim;
+  /// Random. The deletion fails unless the preparation with this id is pending.
+  std::optional<Uuid> preparation_id;
+  /// Only applies a DeletionEvent with `preparation_id`. A controller of 0.4 deletes the volume.
+  bool is_preparation = false;
 };
 
 enum class DiskState : uint8_t { active = 0, draining = 1, drained = 2, offline = 3, failed = 4 };

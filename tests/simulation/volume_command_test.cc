@@ -1,10 +1,12 @@
 // Commands act on the volume that had the name, and succeed only if their effect has happened.
 
+#include "map/ownership.h"
 #include "protocol/client_messages.h"
 #include "protocol/loss_messages.h"
 #include "protocol/recovery_messages.h"
 #include "protocol/space_messages.h"
 #include "protocol/trash_messages.h"
+#include "protocol/volume_deletion.h"
 #include "simulation/scripted_cluster.h"
 
 namespace evac::simulation::volume_command_test {
@@ -73,6 +75,88 @@ TEST_F(VolumeCommandTest, DelayedDeletionSparesAVolumeThatALaterSessionHasWritte
     co_await expect_error(client.get_controllers(), request, ErrorCode::conflict);
     request.last_claim = map.find_volume(record.id)->sessions.last_claim;
     EVAC_CO_TRY(co_await client.get_controllers().call(request));
+    co_return {};
+  });
+}
+
+/// A forced purge of a volume with a running writer. The parameter is whether the volume is shared.
+class PreparedDeletionTest : public VolumeCommandTest, public testing::WithParamInterface<bool> {
+ protected:
+  Task<Result<void>> start_writer(VolumeClient& client) {
+    record_ = EVAC_CO_TRY(co_await client.get_controllers().call(
+        CreateVolumeRequest{"scans", kExtentSize, GetParam(), get_random().draw_uuid()}));
+    writer_ = EVAC_CO_TRY(co_await client.open_volume("scans"));
+    EVAC_CO_TRY(co_await writer_->write(0, make_block(1)));
+    record_ = EVAC_CO_TRY(co_await client.get_controllers().call(ListVolumesRequest{"scans"}))
+                  .volumes.at(0);
+    co_return {};
+  }
+
+  DeleteVolumeRequest make_request(bool is_preparation) const {
+    DeleteVolumeRequest request{record_.id,   true,       true,          make_reference(record_),
+                                std::nullopt, Uuid{1, 1}, is_preparation};
+    if (is_preparation) request.last_claim = record_.sessions.last_claim;
+    return request;
+  }
+
+  void run_writer(const std::function<Task<Result<void>>(VolumeClient&)>& script) {
+    run_client([&](VolumeClient& client) -> Task<Result<void>> {
+      const ScopeExit close_writer([&] { writer_.reset(); });
+      EVAC_CO_TRY(co_await start_writer(client));
+      co_return co_await script(client);
+    });
+  }
+
+  VolumeRecord record_;
+  std::shared_ptr<Volume> writer_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, PreparedDeletionTest, testing::Bool());
+
+TEST_P(PreparedDeletionTest, DeletesAVolumeBesideItsWriterAfterAPreparation) {
+  run_writer([&](VolumeClient& client) -> Task<Result<void>> {
+    bool is_prepared = false;
+    const auto wait_for_preparation = [&]() -> Task<void> {
+      for (; !is_prepared; co_await sleep_for(10us)) {
+        const VolumeRecord* volume = map.find_volume(record_.id);
+        is_prepared = volume != nullptr && find_pending_deletion(*volume);
+      }
+    };
+    TaskScope observer;
+    observer.spawn(wait_for_preparation());
+    EVAC_CO_TRY(co_await request_deletion(client.get_controllers(), record_, {true, true, 1min}));
+    EXPECT_TRUE(is_prepared);
+    EXPECT_FALSE(co_await client.open_volume("scans"));
+    co_return {};
+  });
+}
+
+TEST_P(PreparedDeletionTest, DelayedRequestsDeleteNoLaterWrite) {
+  run_writer([&](VolumeClient& client) -> Task<Result<void>> {
+    ControllerClient& controllers = client.get_controllers();
+    co_await expect_error(controllers, make_request(false), ErrorCode::conflict);
+    EVAC_CO_TRY(co_await controllers.call(make_request(true)));
+    EVAC_CO_TRY(co_await controllers.call(make_request(true)));
+    EXPECT_FALSE(co_await writer_->write(0, make_block(2)));
+    for (const std::string& owner : auto(map.find_volume(record_.id)->fences.owners)) {
+      EVAC_CO_TRY(co_await controllers.call(UnfenceVolumeRequest{record_.id, owner}));
+    }
+    writer_ = EVAC_CO_TRY(co_await client.open_volume("scans"));
+    EVAC_CO_TRY(co_await writer_->write(0, make_block(3)));
+    co_await expect_error(controllers, make_request(true), ErrorCode::conflict);
+    co_await expect_error(controllers, make_request(false), ErrorCode::conflict);
+    co_return co_await writer_->write(0, make_block(4));
+  });
+}
+
+TEST_P(PreparedDeletionTest, NoWriteIsAcknowledgedWithoutAController) {
+  run_writer([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await client.get_controllers().call(make_request(true)));
+    // The client learns the record from the answer to a report.
+    co_await sleep_for(2 * kSessionReportInterval);
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    const auto reopened = co_await client.open_volume("scans");
+    if (reopened) EXPECT_FALSE(co_await (*reopened)->write(0, make_block(2)));
     co_return {};
   });
 }

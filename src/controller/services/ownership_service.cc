@@ -100,7 +100,18 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
   EVAC_CO_TRY(controller_.check_reconciled());
   EVAC_CO_TRY(controller_.recovery.check_confirmed());
   const MapState& state = controller_.get_map();
+  const bool is_read_only_open = request.is_read_only || is_read_only(peer->identity);
   const VolumeRecord* volume = state.find_volume(request.name);
+  if (volume != nullptr && volume->is_shared && !is_read_only_open &&
+      find_pending_deletion(*volume)) {
+    EVAC_CO_TRY(co_await update_volume(controller_.volume_committer, volume->id,
+                                       [&](VolumeRecord& record, Transaction&) -> Result<void> {
+                                         apply_ownership_event(record, SharedOpenEvent{},
+                                                               state.get_revision());
+                                         return {};
+                                       }));
+    volume = state.find_volume(request.name);
+  }
   if (volume == nullptr || volume->state != VolumeState::ready) {
     co_return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
   }
@@ -111,8 +122,7 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
                          request.name);
   }
   co_return OpenVolumeRequest::Response{
-      *state.get_cluster(), *volume, state.get_revision(),
-      request.is_read_only || is_read_only(peer->identity),
+      *state.get_cluster(), *volume, state.get_revision(), is_read_only_open,
       names_.resolve_owner_name(*volume, *peer, request.client, {})};
 }
 

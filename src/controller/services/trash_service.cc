@@ -136,15 +136,25 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         }
         VolumeRecord volume = *stored;
         EVAC_TRY(check_reference(volume, request.reference));
-        volume.name_revision = state.get_revision();
         if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
-        if (request.last_claim && request.last_claim != volume.sessions.last_claim) {
+        const bool is_prepared =
+            request.preparation_id && request.preparation_id == find_pending_deletion(volume);
+        if (request.is_preparation && is_prepared) return {};
+        if ((request.last_claim && request.last_claim != volume.sessions.last_claim) ||
+            (request.preparation_id && !request.is_preparation && !is_prepared)) {
           return make_error(ErrorCode::conflict,
                             "volume '{}' was not deleted: it has had a new writer or a fence since "
                             "the command began",
                             volume.name);
         }
         if (request.is_purge) EVAC_TRY(check_purgeable(volume, get_cluster_time(state)));
+        if (request.is_preparation) {
+          apply_ownership_event(volume, DeletionEvent{request.preparation_id.value_or(Uuid())},
+                                state.get_revision());
+          add_volume_change(transaction, state, volume);
+          return {};
+        }
+        volume.name_revision = state.get_revision();
         abandon_snapshot_creation(volume);
         apply_ownership_event(volume, EvictEvent{}, state.get_revision());
         add_name_release(transaction, state, volume);
@@ -159,6 +169,12 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         add_guarded_change(transaction, state, encode_record(kDeletedVolumesKey, creations));
         return {};
       }));
+  if (request.is_preparation) {
+    // The deletion itself reports the servers that stay unreachable.
+    std::ignore =
+        co_await confirm_fence(controller_, request.volume, controller_.get_map().get_revision());
+    co_return EmptyResponse{};
+  }
   EVAC_CO_TRY(co_await erase_volume(controller_.cache, request.volume));
   EVAC_CO_TRY(co_await confirm_eviction(controller_, request.volume, "deleted", std::move(pages)));
   EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));

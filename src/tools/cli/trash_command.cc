@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "protocol/trash_messages.h"
+#include "protocol/volume_deletion.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 #include "tools/cli/volume_lookup.h"
@@ -20,10 +21,9 @@ Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
                            const TrashOptions& options) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{options.name}));
   const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
-  EVAC_TRY(session.call_controller(
-      DeleteVolumeRequest{volume.id, options.is_forced, options.is_purge, make_reference(volume),
-                          volume.sessions.last_claim},
-      kVolumeChangeTimeout));
+  EVAC_TRY(session.get_loop().run(
+      request_deletion(session.get_controllers(), volume,
+                       {options.is_forced, options.is_purge, kVolumeChangeTimeout})));
   print_result(
       invocation, convert_to_json(volume),
       options.is_purge
