@@ -12,4 +12,14 @@
 
 **Cost.** The acceptance waits for absent members of those entries, or for `evac disk fail`.
 
-**Still open.** A disk that has lost its journal stores no entry, so its acceptance after a rebuild checks no member.
+## Without a journal
+
+A disk that has lost its journal stores no entry, so its acceptance still checked no member. That was first known from reading the code, and then shown on real processes.
+
+**Fix.** For such extents, the disk asks a controller (`check_salvage`). If one of them is unconfirmed, or unknown after a rebuild, every running disk counts as a member that misses a ring or has not reported yet.
+Reading the members from the peers' stored entries would be exact, but needs every inventory.
+Counting the absent disks too refused an acceptance beside any unrelated outage, which `SnapshotLossTest` showed. One that the entry does not name does not synchronize, and so keeps its ring.
+
+**Test.** `test_salvage_without_entries_needs_force_beside_a_missing_log_after_a_rebuild`.
+
+**Cost.** An unrelated missing log also refuses that acceptance.

@@ -36,6 +36,12 @@ inline bool is_provisioner(const std::optional<PeerIdentity>& identity) {
   return identity && identity->role == kProvisionerRole;
 }
 
+/// An operator certificate can make intact drives count as lost, by revoking their servers. Only a
+/// controller's credentials pass, because they can change the map anyway.
+inline bool may_give_up_locked_data(const RpcPeer& peer) {
+  return !peer.identity || peer.identity->role == kControllerRole;
+}
+
 /// True if `identity` reaches only the volumes that it names.
 inline bool is_restricted(const std::optional<PeerIdentity>& identity) {
   return (identity && identity->role == kClientRole) || is_read_only(identity) ||

@@ -55,4 +55,22 @@ struct RecordSalvageRequest {
   std::vector<uint32_t> incomplete_indices;
 };
 
+/// Precedes the first RecordSalvageRequest of an acceptance, and changes nothing.
+struct CheckSalvageRequest {
+  static constexpr Method kMethod = Method::check_salvage;
+  static constexpr size_t kPositionalFieldCount = 2;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 1;
+
+    /// If one of `extents_without_entry` is unconfirmed: its members, and all running disks that
+    /// can miss a ring.
+    std::vector<DiskId> possible_members;
+  };
+
+  /// The request fails if one of these would damage a volume that has a locked snapshot.
+  std::vector<RecordSalvageRequest> guarded_losses;
+  /// The disk's copies whose members it does not know, because it has lost its journal.
+  std::vector<ExtentId> extents_without_entry;
+};
+
 }  // namespace evac

@@ -28,6 +28,7 @@ SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
     "check_identity", "exchange_keys", "record_disk_key", "raise_fence", "append_audit",
     "prepare_block", "accept_block", "relay_table", "report_disk_checks", "record_salvage",
+    "check_salvage",
     "repair_block", "get_log_state",
     "fetch_volume_records", "renew_incarnation",
 }
@@ -37,7 +38,7 @@ CONTROLLER_METHODS = {
     "check_reservation", "open_recorded_disk", "resolve_extent",
     # The commands that give up the data of locked snapshots need these.
     "list_revoked_serials", "list_volumes", "list_trash", "list_lost_extents", "accept_loss",
-    "reconcile_map", "list_disks", "change_disks",
+    "reconcile_map", "list_disks", "change_disks", "accept_salvage",
 }
 MONITOR_METHODS = {
     "get_status", "list_disks", "list_events", "list_maintenance", "list_processes",

@@ -9,6 +9,7 @@ import pytest
 from data_directories import empty_data_directory
 from harness.cluster import MIB
 from harness.polling import wait_until
+from upgrade_steps import start_processes_except
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 from write_logs import (
     FLASH_OPTIONS, HARD_DISK_OPTIONS, list_check_codes, list_flash_devices,
@@ -127,6 +128,45 @@ def test_salvage_needs_force_while_the_log_of_another_member_is_missing(start_cl
 
     wait_until(accept_salvaged_disks, "health=ok")
     assert_three_copies(cluster)
+    assert_contents(cluster.connect("volume"), contents)
+
+
+def test_salvage_without_entries_needs_force_beside_a_missing_log_after_a_rebuild(start_cluster):
+    cluster = start_cluster(**ONE_DISK_OPTIONS)
+    damaged_disk = cluster.list_disks()[0]
+    absent_devices = [device for device in list_flash_devices(cluster)
+                      if device["server"] != damaged_disk["server"]]
+    contents = create_logged_volume(cluster)
+    cluster.kill_processes(*cluster.list_process_names("storage"))
+    cluster.stop_all()
+    with Path(damaged_disk["path"]).open("r+b") as file:
+        # This range has the journal, but no superblock.
+        file.seek(8192)
+        file.write(b"\xff" * 8 * MIB)
+    for device in absent_devices:
+        detach_device(device)
+    for member in cluster.list_process_names("etcd"):
+        empty_data_directory(cluster, member)
+    start_processes_except(cluster, *cluster.list_process_names("storage"))
+    start_servers(cluster)
+
+    def reconcile_map():
+        cluster.run("map", "reconcile", "--allow-incomplete", expected_status=None)
+        return list_check_codes(cluster).count("missing_write_log") == 2
+
+    wait_until(reconcile_map, "the check missing_write_log for two servers")
+    [disk_id] = [row["id"] for row in cluster.list_disks() if row["path"] == damaged_disk["path"]]
+    result = cluster.run("disk", "accept-salvage", disk_id, expected_status=1)
+    assert "shares extents with" in result.stderr and "--force" in result.stderr
+    for device in absent_devices:
+        attach_device(device)
+
+    def accept_salvaged_disks():
+        cluster.run("disk", "accept-salvage", *cluster.list_disk_ids(), expected_status=None)
+        cluster.run("map", "reconcile", expected_status=None)
+        return cluster.get_status()["health"] == "ok"
+
+    wait_until(accept_salvaged_disks, "health=ok")
     assert_contents(cluster.connect("volume"), contents)
 
 

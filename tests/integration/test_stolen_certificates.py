@@ -9,6 +9,7 @@ from harness.cluster import MIB, Cluster
 from harness.polling import wait_until
 from harness.programs import EVAC_BINARY
 from test_log_hosts import ONE_DISK_OPTIONS
+from test_snapshot_losses import restart_without_journals
 from test_tenants import assert_refused, issue_certificate
 from upgrade_steps import get_health_checks, start_processes_except
 from volume_data import create_filled_volume
@@ -72,6 +73,22 @@ def test_only_a_controller_gives_up_a_write_log_beside_a_locked_snapshot(start_c
     assert_refused(cluster, *command, message="'scans/locked' is locked")
     use_controller_credentials(cluster).run(*command)
     assert device["id"] not in [row["id"] for row in list_flash_devices(cluster)]
+
+
+def test_only_a_controller_accepts_the_salvage_of_a_locked_snapshot(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, racks=3, disks_per_server=1)
+    for name, options in [("reports", []), ("scans", ["--lock", "30d"])]:
+        create_filled_volume(cluster, name, MIB)
+        cluster.run("snapshot", "create", f"{name}/first", *options)
+    disks = cluster.list_disks()
+    restart_without_journals(cluster, disks)
+    wait_until(lambda: str(cluster.get_status()["checks"]).count("'salvaged_disk'") == 3,
+               "three salvaged disks")
+    assert_refused(cluster, "disk", "accept-salvage", "--force", disks[0]["id"],
+                   message="'scans/first' is locked")
+    assert [row["state"] for row in cluster.run_json("snapshot", "list")] == ["ready"] * 2
+    use_controller_credentials(cluster).run("disk", "accept-salvage", disks[0]["id"])
+    assert [row["state"] for row in cluster.run_json("snapshot", "list")] == ["damaged"] * 2
 
 
 def test_refused_import_of_a_provisioner_stores_no_command(start_cluster, tmp_path):

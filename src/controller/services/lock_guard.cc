@@ -8,7 +8,10 @@ namespace evac {
 
 Result<void> check_may_give_up_data(const MapState& state, const VolumeRecord& volume,
                                     const RpcPeer& peer) {
-  if (!peer.identity || peer.identity->role == kControllerRole) return {};
+  return may_give_up_locked_data(peer) ? Result<void>() : check_no_locked_snapshot(state, volume);
+}
+
+Result<void> check_no_locked_snapshot(const MapState& state, const VolumeRecord& volume) {
   for (const SnapshotRecord& snapshot : volume.snapshots.records) {
     if (!is_locked(snapshot, get_cluster_time(state))) continue;
     return make_error(ErrorCode::permission_denied,

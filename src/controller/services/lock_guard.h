@@ -5,9 +5,11 @@
 
 namespace evac {
 
-/// Precedes each step that gives up data of `volume` for good, and fails while it has a locked
-/// snapshot. An operator certificate can make intact drives count as lost, by revoking their
-/// servers. Only a controller's credentials pass, because they can change the map anyway.
+/// Fails while `volume` has a locked snapshot.
+Result<void> check_no_locked_snapshot(const MapState& state, const VolumeRecord& volume);
+
+/// Precedes each step that gives up data of `volume` for good. It is check_no_locked_snapshot,
+/// unless may_give_up_locked_data.
 Result<void> check_may_give_up_data(const MapState& state, const VolumeRecord& volume,
                                     const RpcPeer& peer);
 

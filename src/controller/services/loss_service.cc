@@ -102,11 +102,52 @@ void rejoin_failed_members(const MapState& state, std::span<const ExtentId> exte
   }
 }
 
+VolumeLayers add_salvage_losses(const MapState& state, const RecordSalvageRequest& request,
+                                VolumeLayers layers) {
+  for (const uint32_t index : request.unverified_indices) {
+    if (state.find_entry({request.volume, index}) != nullptr) layers.record_loss(index);
+  }
+  for (const uint32_t index : request.unassigned_indices) {
+    const FoundEntry entry = state.find_entry({request.volume, index});
+    if (entry != nullptr && entry->is_unconfirmed) layers.record_loss(index);
+  }
+  return layers;
+}
+
+/// See CheckSalvageRequest::Response. A confirmed entry has no use for a copy outside its members.
+std::vector<DiskId> list_possible_members(const Fleet& fleet, const MapState& state,
+                                          const std::vector<ExtentId>& extents) {
+  bool has_unconfirmed_extent = false;
+  std::set<DiskId> members;
+  for (const ExtentId extent : extents) {
+    const FoundEntry entry = state.find_entry(extent);
+    if (entry == nullptr ? state.get_cluster()->revision_base == Revision::none
+                         : !entry->is_unconfirmed) {
+      continue;
+    }
+    has_unconfirmed_extent = true;
+    for (const DiskId disk : entry != nullptr ? entry->get_members() : DiskList()) {
+      members.insert(disk);
+    }
+  }
+  if (!has_unconfirmed_extent) return {};
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    const DiskRecord& record = disk.record;
+    const bool may_miss_ring =
+        disk.report.disk != record.id || !disk.report.log.missing_hosts.empty();
+    if (!record.is_log_device && record.is_online() && may_miss_ring) {
+      members.insert(record.id);
+    }
+  }
+  return {members.begin(), members.end()};
+}
+
 }  // namespace
 
 LossService::LossService(ControllerState& controller, RpcServer& server) : controller_(controller) {
   server.add_method(*this, &LossService::list_lost_extents);
   server.add_method(*this, &LossService::accept_loss);
+  server.add_method(*this, &LossService::check_salvage);
   server.add_method(*this, &LossService::record_salvage);
 }
 
@@ -175,6 +216,21 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
   co_return EmptyResponse{};
 }
 
+Task<Result<CheckSalvageRequest::Response>> LossService::check_salvage(
+    const CheckSalvageRequest& request) {
+  EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
+  const MapState& state = controller_.get_map();
+  for (const RecordSalvageRequest& losses : request.guarded_losses) {
+    const VolumeRecord* volume = state.find_volume(losses.volume);
+    if (volume != nullptr && add_salvage_losses(state, losses, volume->layers) != volume->layers) {
+      EVAC_CO_TRY(check_no_locked_snapshot(state, *volume));
+    }
+  }
+  co_return CheckSalvageRequest::Response{
+      list_possible_members(controller_.fleet, state, request.extents_without_entry)};
+}
+
 Task<Result<RecordSalvageRequest::Response>> LossService::record_salvage(
     const RecordSalvageRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
@@ -184,13 +240,7 @@ Task<Result<RecordSalvageRequest::Response>> LossService::record_salvage(
         const VolumeRecord* stored = state.find_volume(request.volume);
         if (stored == nullptr) return {};
         VolumeRecord volume = *stored;
-        for (const uint32_t index : request.unverified_indices) {
-          if (state.find_entry({volume.id, index}) != nullptr) volume.layers.record_loss(index);
-        }
-        for (const uint32_t index : request.unassigned_indices) {
-          const FoundEntry entry = state.find_entry({volume.id, index});
-          if (entry != nullptr && entry->is_unconfirmed) volume.layers.record_loss(index);
-        }
+        volume.layers = add_salvage_losses(state, request, volume.layers);
         if (fence_transfer(volume, state.get_revision()) || volume.layers != stored->layers)
           add_volume_change(transaction, state, volume);
         return {};

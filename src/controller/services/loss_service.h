@@ -16,6 +16,7 @@ class LossService {
       const ListLostExtentsRequest& request);
   Task<Result<EmptyResponse>> accept_loss(const AcceptLossRequest& request,
                                           const RpcServer::Peer& peer);
+  Task<Result<CheckSalvageRequest::Response>> check_salvage(const CheckSalvageRequest& request);
   Task<Result<RecordSalvageRequest::Response>> record_salvage(const RecordSalvageRequest& request,
                                                               const RpcServer::Peer& peer);
 

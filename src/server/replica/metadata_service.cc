@@ -1,5 +1,6 @@
 #include "server/replica/metadata_service.h"
 
+#include "protocol/access.h"
 #include "server/replica/last_copy.h"
 #include "server/replica/salvage_acceptance.h"
 #include "server/replica/scrubber.h"
@@ -35,9 +36,11 @@ Task<Result<CheckMetadataRequest::Response>> MetadataService::check_metadata(
   co_return CheckMetadataRequest::Response{damaged_count};
 }
 
-Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageRequest& request) {
+Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageRequest& request,
+                                                            const RpcServer::Peer& peer) {
   const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.header.disk));
-  EVAC_CO_TRY(co_await accept_salvaged_blocks(shard_, *disk, request.is_forced));
+  EVAC_CO_TRY(co_await accept_salvaged_blocks(shard_, *disk,
+                                              {request.is_forced, may_give_up_locked_data(*peer)}));
   co_return EmptyResponse{};
 }
 

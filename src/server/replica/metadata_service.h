@@ -12,7 +12,8 @@ class MetadataService {
  private:
   Result<std::shared_ptr<HostedDisk>> find_disk(DiskId id) const;
   Task<Result<CheckMetadataRequest::Response>> check_metadata(const CheckMetadataRequest& request);
-  Task<Result<EmptyResponse>> accept_salvage(const AcceptSalvageRequest& request);
+  Task<Result<EmptyResponse>> accept_salvage(const AcceptSalvageRequest& request,
+                                             const RpcServer::Peer& peer);
   Task<Result<GetLogStateRequest::Response>> get_log_state(const GetLogStateRequest& request);
   Task<Result<EmptyResponse>> accept_block_loss(const AcceptBlockLossRequest& request);
 

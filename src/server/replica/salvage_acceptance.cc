@@ -48,7 +48,7 @@ bool may_lack_snapshot_writes(const ShardState& shard, const BlockStore& store, 
 }
 
 /// Returns the other members of the unverified and unserved extents, with their presence known.
-Task<DiskList> look_up_other_members(ShardState& shard, const HostedDisk& disk) {
+Task<Result<DiskList>> look_up_other_members(ShardState& shard, const HostedDisk& disk) {
   std::set<DiskId> ids;
   const auto add_members = [&](const ExtentEntry& entry) {
     for (const DiskId member : entry.get_members()) {
@@ -58,9 +58,19 @@ Task<DiskList> look_up_other_members(ShardState& shard, const HostedDisk& disk) 
   for (const ExtentId extent : disk.unverified_extents)
     add_members(disk.replicas.at(extent)->entry);
   // A rebuilt entry names no salvaged disk.
+  CheckSalvageRequest request;
   for (const ExtentId extent : disk.mirror.get_extents()) {
     if (disk.replicas.contains(extent)) continue;
-    if (const auto stored = disk.mirror.find_stored_entry(extent)) add_members(*stored);
+    if (const auto stored = disk.mirror.find_stored_entry(extent)) {
+      add_members(*stored);
+    } else {
+      request.extents_without_entry.push_back(extent);
+    }
+  }
+  if (!request.extents_without_entry.empty()) {
+    const auto response = EVAC_CO_TRY(co_await shard.controllers.call(request));
+    ids.insert(response.possible_members.begin(), response.possible_members.end());
+    ids.erase(disk.id);
   }
   DiskList members(ids.begin(), ids.end());
   co_await shard.directory.refresh_locations(members);
@@ -76,10 +86,11 @@ Task<Result<void>> check_member_logs(ShardState& shard, DiskId accepted_disk, Di
           co_return {};
         const auto state = co_await shard.directory.call(GetLogStateRequest{{.disk = member}});
         if (!state) {
-          co_return make_error(ErrorCode::retry,
-                               "cannot tell whether {}, which shares extents with {}, has replayed "
-                               "its write log: {}",
-                               member, accepted_disk, state.error().message);
+          co_return make_error(
+              ErrorCode::retry,
+              "cannot tell whether {}, which can share extents with {}, has replayed "
+              "its write log: {}",
+              member, accepted_disk, state.error().message);
         }
         if (!state->has_missing_ring) co_return {};
         co_return make_error(ErrorCode::conflict, "{} shares extents with {}, which {}",
@@ -137,7 +148,7 @@ Task<Result<void>> synchronize_unverified_extents(ShardState& shard, HostedDisk&
 
 /// The view then has the losses, and so has each member that synchronizes with this disk.
 /// Call it after look_up_other_members.
-Task<Result<void>> record_losses(ShardState& shard, HostedDisk& disk) {
+Task<Result<void>> record_losses(ShardState& shard, HostedDisk& disk, AcceptanceOptions options) {
   std::map<VolumeId, RecordSalvageRequest> requests;
   for (const ExtentId extent : list_doubtful_extents(shard, disk)) {
     requests[extent.volume].unverified_indices.push_back(extent.index);
@@ -148,6 +159,13 @@ Task<Result<void>> record_losses(ShardState& shard, HostedDisk& disk) {
         may_lack_snapshot_writes(shard, *disk.store, extent.volume)) {
       requests[extent.volume].unassigned_indices.push_back(extent.index);
     }
+  }
+  if (!options.may_damage_locked_snapshots && !requests.empty()) {
+    CheckSalvageRequest check;
+    for (const auto& [volume, request] : requests) {
+      check.guarded_losses.emplace_back(request).volume = volume;
+    }
+    EVAC_CO_TRY(co_await shard.controllers.call(check));
   }
   const auto is_failed = [&](DiskId member) {
     return shard.directory.get_presence(member, Revision::none) >= DiskPresence::failed;
@@ -183,19 +201,21 @@ Task<Result<void>> record_losses(ShardState& shard, HostedDisk& disk) {
 
 }  // namespace
 
-Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk, bool is_forced) {
+Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk,
+                                          AcceptanceOptions options) {
+  const bool is_forced = options.is_forced;
   if (!disk.store->has_unconfirmed_blocks()) {
     co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks", disk.id);
   }
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
   EVAC_CO_TRY(co_await synchronize_unverified_extents(shard, disk));
-  const DiskList members = co_await look_up_other_members(shard, disk);
+  const DiskList members = EVAC_CO_TRY(co_await look_up_other_members(shard, disk));
   EVAC_CO_TRY(check_members_present(shard, disk, members));
   if (!is_forced) EVAC_CO_TRY(co_await check_member_logs(shard, disk.id, members));
   // A member can have returned since the first attempt.
   EVAC_CO_TRY(co_await synchronize_unverified_extents(shard, disk));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
-  EVAC_CO_TRY(co_await record_losses(shard, disk));
+  EVAC_CO_TRY(co_await record_losses(shard, disk, options));
   EVAC_CO_TRY(check_acceptance(disk, is_forced));
   if (!list_doubtful_extents(shard, disk).empty()) {
     co_return make_error(ErrorCode::retry, "the extents or snapshots on {} have changed", disk.id);

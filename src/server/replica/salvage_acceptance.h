@@ -4,9 +4,15 @@
 
 namespace evac {
 
+struct AcceptanceOptions {
+  /// Also gives up the writes in a missing write log of any member.
+  bool is_forced = false;
+  bool may_damage_locked_snapshots = false;
+};
+
 /// Lets the salvaged blocks of `disk` count as current. The snapshots first lose each extent in
 /// which those blocks can differ from what they have read; see docs/design/snapshot-protocol.md.
-/// `is_forced` also gives up the writes in a missing write log of any member.
-Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk, bool is_forced);
+Task<Result<void>> accept_salvaged_blocks(ShardState& shard, HostedDisk& disk,
+                                          AcceptanceOptions options);
 
 }  // namespace evac
