@@ -19,8 +19,8 @@ class PeerProbe {
   struct Transport {
     /// Absent if no input can arrive after the peer has closed the stream.
     std::function<SendProgress()> get_send_progress;
-    /// Absent if the stream sends no keepalive probes.
-    std::function<ReceiveState()> get_receive_state;
+    /// True if a reply, which renews the prefix bytes, will follow without a further proof.
+    std::function<bool()> is_reply_due;
     /// How many bytes of the next reply can still be sent before that reply is known.
     std::function<size_t()> count_prefix_bytes;
     /// Sends one of them, unless other output is queued.
@@ -32,8 +32,9 @@ class PeerProbe {
   Mark create_mark() { return ++latest_mark_; }
   /// Makes the acknowledgement of the following output confirm the existing marks.
   void record_output_start();
-  /// Returns true if the socket was open after `mark`, and false if it has been closed without
-  /// proof of that. Concurrent calls share their prefix bytes.
+  /// Returns true if the socket was open after `mark`, and false if no proof of that can
+  /// follow: it has been closed, or has no prefix byte left and no reply due.
+  /// Concurrent calls share their prefix bytes.
   Task<bool> confirm_open(Mark mark);
 
  private:
@@ -44,8 +45,9 @@ class PeerProbe {
   };
 
   bool is_decided(Mark mark) const { return mark <= confirmed_mark_ || is_closed_; }
-  Task<void> probe_until_decided(Mark mark);
-  void poll_send_progress();
+  /// Returns false if `mark` cannot be decided.
+  Task<bool> probe_until_decided(Mark mark);
+  SendProgress poll_send_progress();
   void raise_confirmed_mark(Mark mark);
 
   Transport transport_;

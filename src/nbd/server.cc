@@ -4,7 +4,6 @@
 #include <netinet/in.h>
 
 #include "base/log.h"
-#include "nbd/idle_peer_check.h"
 #include "nbd/negotiation.h"
 #include "net/tcp.h"
 #include "protocol/access.h"
@@ -14,6 +13,7 @@ namespace evac::nbd {
 namespace {
 
 constexpr Duration kForgetInterval = 5s;
+constexpr Duration kKeepaliveInterval = 1s;
 constexpr Duration kLingerTimeout = 30s;
 
 /// Linux's NBD driver resends a request on another connection after 30 s. Its first copy must not
@@ -149,11 +149,12 @@ class Server::Worker {
                  ? std::shared_ptr<MemoryBudget>(budget, &budget->get_share(identity->name))
                  : budget;
     };
-    SessionContext context{
-        [&] { return has_peer_shut_down(socket); }, select_share(server_.memory_budget_),
-        [&] { return get_send_progress(socket); },  std::move((*selection)->write_order),
-        [&] { return get_receive_state(socket); },  nullptr,
-        select_share(server_.first_write_budget_)};
+    SessionContext context{[&] { return has_peer_shut_down(socket); },
+                           select_share(server_.memory_budget_),
+                           [&] { return get_send_progress(socket); },
+                           std::move((*selection)->write_order),
+                           nullptr,
+                           select_share(server_.first_write_budget_)};
     const Result<void> result =
         co_await serve_requests(connection->negotiation.get_stream(), *(*selection)->volume,
                                 (*selection)->features, std::move(context));

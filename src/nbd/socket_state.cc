@@ -24,13 +24,6 @@ tcp_info get_tcp_info(const FileDescriptor& socket) {
 
 }  // namespace
 
-ReceiveState get_receive_state(const FileDescriptor& socket) {
-  const tcp_info info = get_tcp_info(socket);
-  return {info.tcpi_last_data_recv * 1ms,
-          std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv) * 1ms,
-          has_poll_event(socket, POLLIN)};
-}
-
 SendProgress get_send_progress(const FileDescriptor& socket) {
   while (true) {
     const uint64_t acknowledged_bytes = get_tcp_info(socket).tcpi_bytes_acked;

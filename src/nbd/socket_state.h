@@ -3,7 +3,6 @@
 #include <cstdint>
 
 #include "base/file_descriptor.h"
-#include "runtime/runtime.h"
 
 /// Asks the kernel, because the event loop's state is outdated after a pause of the process.
 namespace evac::nbd {
@@ -16,16 +15,6 @@ struct SendProgress {
   bool is_closed = false;
 };
 
-/// What a TCP socket has lately received.
-struct ReceiveState {
-  Duration time_since_data{};
-  /// Includes the answers to keepalive probes.
-  Duration time_since_segment{};
-  /// Data or the end of the stream is waiting to be read.
-  bool has_input = false;
-};
-
-ReceiveState get_receive_state(const FileDescriptor& socket);
 SendProgress get_send_progress(const FileDescriptor& socket);
 /// If true, all remaining input is in the receive buffer.
 bool has_peer_shut_down(const FileDescriptor& socket);

@@ -24,8 +24,6 @@ struct SessionContext {
   /// Absent if no input can arrive after the peer has closed the stream.
   std::function<SendProgress()> get_send_progress;
   std::unique_ptr<WriteOrder> write_order = std::make_unique<WriteOrder>();
-  /// Absent if the stream sends no keepalive probes.
-  std::function<ReceiveState()> get_receive_state;
   /// Optional; it must outlive the session.
   RequestTracker* request_tracker = nullptr;
   /// Limits the part of `memory_budget` that writes hold before their connection has a writer.

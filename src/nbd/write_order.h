@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/icl/interval_map.hpp>
 #include <boost/icl/interval_set.hpp>
 #include <memory>
@@ -28,6 +29,11 @@ class WriteOrder : public ListHook {
 
   void set_shutdown_check(std::function<bool()> check) { has_peer_shut_down_ = std::move(check); }
   PeerProbe& get_peer_probe() { return peer_probe_; }
+
+  /// True if a write to an ordinary volume has all its proofs, and has not ended.
+  bool has_proven_write() const {
+    return std::ranges::any_of(active_writes_, &ActiveWrite::is_proven);
+  }
 
   /// Runs `write` to `volume` after the overlapping writes that other connections have begun. Fails
   /// instead if the client can have closed this connection before it sent one of those. A shared
@@ -69,6 +75,7 @@ class WriteOrder : public ListHook {
     uint64_t sequence_number = 0;
     /// It is past the point at which it looks for the reads of other connections.
     bool precedes_reads = false;
+    bool is_proven = false;
     /// Also notified when `confirmed_read_number_` rises.
     Signal ended;
   };

@@ -1,5 +1,6 @@
 """Writes for which a gateway has to learn whether their connection is still open."""
 
+import select
 import socket
 import time
 
@@ -13,6 +14,7 @@ from test_ownership import (DISCONNECT, HOST_A, HOST_B, WRITE, connect_from, con
                             encode_request, write_block)
 
 FLUSH = 3
+REPLY_PREFIX_SIZE = 6
 
 
 def write_and_close_during_pause(cluster, connection):
@@ -176,3 +178,62 @@ def test_waiting_writes_block_no_write_to_a_healthy_extent(start_cluster):
         return handle.aio_command_completed(cookie)
 
     wait_until(is_complete, "the write to the healthy extent")
+
+
+def test_silence_is_no_proof_of_an_open_connection(start_cluster):
+    """A connection whose FIN is lost looks like this one, which only responds to keepalives."""
+    block_count = 256
+    cluster = start_cluster(servers=6)
+    cluster.run("volume", "create", "scans", "--size", "16MiB", "--stripe-unit", "64KiB")
+    silent, sibling = (connect_from(cluster, HOST_A, "scans") for _ in range(2))
+    silent.pwrite(b"O" * BLOCK_SIZE * block_count, 0)
+    disks = cluster.get_disks_by_id()
+    servers = [{disks[disk]["server"] for disk in cluster.locate_block("scans", index)["disks"]}
+               for index in range(8)]
+    healthy_index, stopped = next((index, server) for index, names in enumerate(servers)
+                                  for server in servers[0] - names)
+    healthy_offset = healthy_index * BLOCK_SIZE
+
+    def start_write(offset, value):
+        return silent.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(value * 512)), offset)
+
+    processes = [*cluster.list_process_names("controller"), stopped]
+    cluster.pause_processes(*processes)
+    start_write(0, b"W")
+    # Each read of the waiting write's range takes a probe, until its bytes are used up.
+    with socket.fromfd(silent.aio_get_fd(), socket.AF_INET, socket.SOCK_STREAM) as transport:
+        def count_prefix_bytes():
+            is_readable = select.select([transport], [], [], 0)[0]
+            return len(transport.recv(REPLY_SIZE, socket.MSG_PEEK)) if is_readable else 0
+
+        def probe_connection():
+            if count_prefix_bytes() < REPLY_PREFIX_SIZE:
+                sibling.aio_pread(nbd.Buffer(512), 0)
+            return count_prefix_bytes() == REPLY_PREFIX_SIZE
+
+        wait_until(probe_connection, "the last prefix byte", interval=0.3)
+    sibling.pwrite(b"L" * 512, healthy_offset)
+    cookie = start_write(healthy_offset, b"A")
+    # Release 0.4 took 2 s of silence for a proof.
+    for _ in range(60):
+        silent.poll(100)
+    assert not silent.aio_command_completed(cookie)
+    cluster.resume_processes(*processes)
+    while silent.aio_in_flight():
+        silent.poll(-1)
+    assert silent.aio_command_completed(cookie)
+    assert sibling.pread(1, healthy_offset) == b"A"
+
+
+@pytest.mark.xfail(reason="the proxy acknowledges the probes of a closed connection", strict=True,
+                   raises=AssertionError)
+def test_abandoned_write_behind_a_proxy_follows_no_later_one(cluster):
+    cluster.create_volume("scans", "4MiB")
+    # The proxy's connection to the gateway. Its client has sent a write, and closed its socket.
+    with connect_raw(cluster, "scans") as upstream:
+        buffered_write = encode_request(WRITE, b"A" * 512)
+        successor = connect_from(cluster, HOST_A, "scans")
+        write_block(successor, b"L")
+        upstream.sendall(buffered_write)
+        upstream.recv(REPLY_SIZE, socket.MSG_WAITALL)
+    assert successor.pread(1, 0) == b"L"

@@ -102,6 +102,51 @@ TEST_F(ConnectionOrderTest, AcknowledgedReplyOrdersClosedConnectionAfterEarlierW
   EXPECT_EQ(volume.bytes[1], std::byte{'l'});
 }
 
+TEST_F(ConnectionOrderTest, WriteWithoutPrefixBytesWaitsForTheNextReply) {
+  constexpr uint64_t kPrefixSize = 6;
+  ASSERT_EQ(write_byte(first, 0, 'o'), 0);
+  Signal recovered;
+  size_t waiting_count = 0;
+  volume.before_request = [&](uint64_t offset) -> Task<Result<void>> {
+    if (offset < kPrefixSize && volume.bytes[offset] == std::byte{'l'}) {
+      ++waiting_count;
+      co_await recovered.wait();
+    }
+    co_return {};
+  };
+  const auto has_prefix_bytes = [&] {
+    return first.stream.output.size() % sizeof(SimpleReply) < kPrefixSize;
+  };
+  for (uint64_t offset = 0; has_prefix_bytes(); ++offset) {
+    ASSERT_EQ(write_byte(second, offset, 'l'), 0);
+    first.stream.append_input(encode_request(Command::write, offset, 1) + 'n');
+    run_until([&] { return waiting_count > offset; });
+  }
+  ASSERT_EQ(write_byte(second, kBlockSize, 'l'), 0);
+  first.stream.append_input(encode_request(Command::write, kBlockSize, 1) + 'n');
+  run_until([] { return true; });
+  EXPECT_EQ(first.stream.output.size(), sizeof(SimpleReply) + kPrefixSize);
+  recovered.notify_all();
+  run_until(
+      [&] { return first.stream.output.size() == (waiting_count + 2) * sizeof(SimpleReply); });
+  EXPECT_EQ(volume.bytes[kBlockSize], std::byte{'n'});
+}
+
+TEST_F(ConnectionOrderTest, WriteWithoutPrefixBytesFailsIfNoReplyIsDue) {
+  // The first writes of other connections make the volume probe this one too.
+  TaskScope probes;
+  std::optional<bool> is_open = true;
+  const WriteGate gate = volume.write_gate;
+  while (*is_open) {
+    is_open.reset();
+    probes.spawn(internal::store_result(gate.probe_peer(), is_open));
+    run_until([&] { return is_open.has_value(); });
+  }
+  ASSERT_EQ(write_byte(first, 0, 'l'), 0);
+  EXPECT_EQ(write_byte(second, 0, 'a'), EIO);
+  EXPECT_EQ(write_byte(second, 0, 'n'), 0);
+}
+
 TEST_F(ConnectionOrderTest, FlushWaitsForTheDroppedWriteOfAClosedConnection) {
   ASSERT_EQ(write_byte(second, 0, 'l'), 0);
   first.is_closed = first.has_shut_down = true;
