@@ -23,5 +23,5 @@ journal. Its disks come from a builder in the tests. The cluster images in `test
 **Not measured:** the time for a large disk. It is two replays and two checkpoint writes with their read-backs.
 
 **Limits.** A disk of format 1 whose incomplete checkpoint fills more than half of its journal half has no unused
-space; a power loss during its migration [causes a salvage](bugs/0.4-J14-migration-truncates-journal.md). That needs a nearly full index. By the code, a disk that stopped during a checkpoint,
+space, so it is [folded first](bugs/0.4-J14-migration-truncates-journal.md). That needs a nearly full index. By the code, a disk that stopped during a checkpoint,
 and cannot write the second copy of that half, keeps its old format and does not open.

@@ -9,18 +9,19 @@ Shown on in-memory disks, not on real processes.
 **Cause.** During a checkpoint, the new journal overwrites the second copy of the newer half. Format 1 stores the two copies of a page side by side, so that range has
 both copies of the later pages. Without them, the journal seems to end earlier.
 
-**Fix.** Such a disk switches its superblock first, like one with a damaged journal. A power loss before the new journal is written then always causes a salvage.
+**First fix.** Such a disk switched its superblock first, so that a power loss always caused a salvage. On all three members of an extent, that could still lose writes.
 
-**Still open.** The salvage itself. If it hits all three members of an extent, they wait for `accept-salvage`, after which trimmed data can return.
+**Fix.** The migration first **folds** the half: it copies the later pages over the second copies of the earlier ones. Every page then has a copy outside the new journal. The first of those pages is written last,
+and the decoder recognizes a folded half by it.
 
-| Option to avoid it | Why not |
+| Option | Why not |
 |---|---|
 | Stage the journal in free slots | A full disk has too few, and the new format reads its journal only from the halves. Not built. |
-| First move each old page to a single position | The old decoder would need a third layout, and the move would leave one copy of each page. Not built. |
+| Recognize the folded page by its index | Failed: a page of format 1 records none, so it passed for the start of a newer half, and the disk was salvaged. The checksum of its predecessor identifies it. |
 | Refuse the migration | Only release 0.1 to 0.3 can complete the checkpoint, and none runs after the upgrade. The disk would never open. |
 
-Starting the former release once, until its checkpoint is complete, avoids the case. The other half of J14, a disk in a checkpoint that cannot write the second copy of that half, was not tried.
+The other half of J14, a disk in a checkpoint that cannot write the second copy of that half, was not tried. It keeps its data and its format, and does not open.
 
-**Test.** `OldDiskTest.PowerLossBesideLongPairedCheckpointLosesNoWriteSilently`.
+**Test.** `OldDiskTest.PowerLossesBesideLongPairedCheckpointCauseNoSalvage`, with two power losses at any writes. It replaces a test that allowed the salvage.
 
-**Cost.** None without a power loss.
+**Cost.** One verified write for each such page. Until the superblock is switched, each page of that half has one copy, as in any migration during a checkpoint.

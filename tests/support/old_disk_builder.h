@@ -25,8 +25,8 @@ class OldDiskBuilder {
   }
 
   /// Release 0.2 opens a disk of format 1, and continues its paired half.
-  void switch_to_format_2() {
-    layout_.format_version = 2;
+  void switch_to_format(uint32_t format_version) {
+    layout_.format_version = format_version;
     write_superblock_copies();
   }
   CommitPosition get_position() const {

@@ -56,8 +56,8 @@ class JournalReader {
   Task<Result<void>> check_reads() { return check_device_reads(device_, layout_, read_fault_); }
 
  private:
-  /// Returns one copy of up to kChunkPages pages below `page_limit`, or no page if one is
-  /// unreadable.
+  /// Returns one copy of up to kChunkPages pages below `page_limit`, as far as their offsets
+  /// ascend, or no page if one is unreadable.
   Task<Result<std::vector<Buffer>>> read_chunk(JournalHalf half, uint32_t copy, uint32_t page_index,
                                                uint32_t page_limit);
   Task<Result<PageCopy>> read_copy(JournalHalf half, uint32_t page_index, uint32_t copy);
@@ -134,10 +134,14 @@ Task<Result<JournalState>> JournalReader::replay() {
 Task<Result<std::vector<Buffer>>> JournalReader::read_chunk(JournalHalf half, uint32_t copy,
                                                             uint32_t page_index,
                                                             uint32_t page_limit) {
-  const uint32_t end_index = std::min(page_index + kChunkPages, page_limit);
   const auto get_offset = [&](uint32_t index) {
     return decoder_.get_page_offset(half, index, copy);
   };
+  uint32_t end_index = page_index + 1;
+  while (end_index < std::min(page_index + kChunkPages, page_limit) &&
+         get_offset(end_index) > get_offset(end_index - 1)) {
+    ++end_index;
+  }
   const uint64_t offset = get_offset(page_index);
   const Buffer chunk = EVAC_CO_TRY(accept_media_error(
       device_,
@@ -347,9 +351,10 @@ Task<Result<void>> JournalReader::check_for_later_commits(JournalHalf half,
                                                           uint32_t first_page_index) {
   const uint32_t limit = std::min(first_page_index + kDamageSearchPages, layout_.half_page_count);
   for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
-    for (uint32_t page_index = first_page_index; page_index < limit; page_index += kChunkPages) {
+    for (uint32_t page_index = first_page_index; page_index < limit;) {
       const std::vector<Buffer> chunk =
           EVAC_CO_TRY(co_await read_chunk(half, copy, page_index, limit));
+      page_index += chunk.empty() ? kChunkPages : static_cast<uint32_t>(chunk.size());
       for (const Buffer& bytes : chunk) {
         const std::optional<StoredPage> page = decoder_.parse_page(bytes);
         if (page && page->header.commit_sequence > state_.tail.sequence) {

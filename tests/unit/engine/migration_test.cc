@@ -199,25 +199,39 @@ TEST_F(OldDiskTest, MigratesEmptyDiskOfEachFormatAndAddsAnEndCopy) {
   }
 }
 
-TEST_F(OldDiskTest, PowerLossBesideLongPairedCheckpointLosesNoWriteSilently) {
-  // The last page of this journal lies where the new format has its second copy.
-  const uint32_t extent_count = layout_.half_page_count / 2 + 1;
-  store::OldDiskBuilder builder(*disk, 1, options.extent_blocks);
-  for (uint32_t extent = 0; extent < extent_count; ++extent) {
-    builder.write_blocks(make_extent(extent), {make_data_block(0, 1)});
+TEST_F(OldDiskTest, PowerLossesBesideLongPairedCheckpointCauseNoSalvage) {
+  // The last pages of these journals lie where the new format has its second copy.
+  const uint32_t middle = layout_.half_page_count / 2;
+  for (const uint32_t extent_count : {middle - 1, middle, middle + 1, middle + 8}) {
+    for (const bool has_end_marker : {false, true}) {
+      store.reset();
+      store::OldDiskBuilder builder(*disk, 1, options.extent_blocks);
+      for (uint32_t extent = 0; extent < extent_count; ++extent) {
+        builder.write_blocks(make_extent(extent), {make_data_block(0, 1)});
+      }
+      builder.write_checkpoint(extent_count - 1);
+      if (has_end_marker) builder.switch_to_format(3);
+      builder.write_blocks(make_extent(0), {make_data_block(0, 2)});
+      const MemoryDisk old_image = *disk;
+      uint64_t first_write = 0;
+      for (; *disk = old_image, crash_during_opening(first_write); ++first_write) {
+        const MemoryDisk crash_image = *disk;
+        bool has_crashed = true;
+        for (uint64_t second_write = 0; has_crashed; ++second_write) {
+          SCOPED_TRACE(fmt::format("extent_count={} has_end_marker={} writes={},{}", extent_count,
+                                   has_end_marker, first_write, second_write));
+          has_crashed = crash_during_opening(second_write);
+          ASSERT_TRUE(reopen());
+          ASSERT_FALSE(store->is_salvaged());
+          ASSERT_EQ(read(make_extent(0), 0).value().version.minor, 2);
+          ASSERT_EQ(store->list_extents().size(), extent_count);
+          store.reset();
+          *disk = crash_image;
+        }
+      }
+      EXPECT_GE(first_write, 5);
+    }
   }
-  builder.write_checkpoint(extent_count - 1);
-  builder.write_blocks(make_extent(0), {make_data_block(0, 2)});
-  const MemoryDisk old_image = *disk;
-  uint64_t write_number = 0;
-  for (; *disk = old_image, crash_during_opening(write_number); ++write_number) {
-    ASSERT_TRUE(reopen());
-    EXPECT_EQ(read(make_extent(0), 0).value().version.minor, 2) << "write_number=" << write_number;
-    store.reset();
-  }
-  EXPECT_GE(write_number, 5);
-  ASSERT_TRUE(reopen());
-  EXPECT_FALSE(store->is_salvaged());
 }
 
 TEST_F(OldDiskTest, MigratesDiskThatStoppedBetweenFormats1And2) {
@@ -225,7 +239,7 @@ TEST_F(OldDiskTest, MigratesDiskThatStoppedBetweenFormats1And2) {
     store.reset();
     store::OldDiskBuilder builder(*disk, 1, options.extent_blocks);
     builder.write_blocks(make_extent(0), {make_data_block(0, 1)});
-    builder.switch_to_format_2();
+    builder.switch_to_format(2);
     builder.write_blocks(make_extent(1), {make_data_block(0, 1)});
     if (has_changed_half) builder.write_checkpoint(1);
     ASSERT_TRUE(reopen());

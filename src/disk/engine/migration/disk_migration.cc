@@ -1,6 +1,7 @@
 #include "disk/engine/migration/disk_migration.h"
 
 #include "base/log.h"
+#include "disk/engine/journal_page.h"
 #include "disk/engine/migration/armed_slots.h"
 #include "disk/engine/migration/journal_conversion.h"
 #include "disk/engine/migration/old_journal_decoder.h"
@@ -70,8 +71,35 @@ Task<Result<void>> switch_superblock(Device& device, Layout& layout, const Recov
   return write_superblock(device, layout);
 }
 
+/// Copies the pages of a paired half that the new journal would overwrite, and any end marker, to
+/// their folded offsets. The first one marks the half as folded, so it is written last.
+/// Precondition: the first copy of each page is intact.
+Task<Result<void>> fold_paired_half(Device& device, const Layout& layout,
+                                    const OldJournalDecoder& decoder, const JournalTail& tail) {
+  if (!decoder.is_paired(tail.half) || decoder.is_folded(tail.half)) co_return {};
+  for (uint32_t index = std::min(tail.page_index + 1, layout.half_page_count);
+       index-- > decoder.get_first_folded_index();) {
+    const auto is_valid = [&](const Buffer& bytes) {
+      return decoder.parse_page(bytes) ||
+             get_page_payload(bytes, PageType::end_marker, layout.uuid);
+    };
+    const Result<Buffer> page = co_await read_until_stable(
+        device, decoder.get_page_offset(tail.half, index, 0), kPageSize, is_valid);
+    if (page && is_valid(*page)) {
+      EVAC_CO_TRY(co_await write_verified_pages(device, decoder.get_folded_offset(tail.half, index),
+                                                {*page}));
+    } else if (index < tail.page_index) {
+      co_return make_error(ErrorCode::unavailable,
+                           "cannot read the journal again: disk_uuid={} page_index={}", layout.uuid,
+                           index);
+    }
+  }
+  co_return {};
+}
+
 /// The pages of one format are invalid in the other, so both journals can share the region.
-Task<Result<void>> replace_journal(Device& device, Layout& layout, const RecoveredState& state) {
+Task<Result<void>> replace_journal(Device& device, Layout& layout, const OldJournalDecoder& decoder,
+                                   const RecoveredState& state) {
   // The new count makes the pages of this attempt outrank those of an interrupted one.
   ++layout.rewrite_count;
   EVAC_CO_TRY(co_await write_superblock(device, layout));
@@ -88,6 +116,7 @@ Task<Result<void>> replace_journal(Device& device, Layout& layout, const Recover
     for (const PageRepair& repair : state.tail.repairs) {
       EVAC_CO_TRY(co_await write_verified_pages(device, repair.offset, {repair.page}));
     }
+    EVAC_CO_TRY(co_await fold_paired_half(device, old_layout, decoder, state.tail));
   } else {
     has_first_copy = (co_await write_copy(0)).has_value();
   }
@@ -142,13 +171,8 @@ Task<Result<void>> migrate_disk(Device& device, Layout& layout) {
         return recover_old_state(view, layout, decoder);
       }));
   assign_stored_joins(state);
-  // A paired half has both copies of its later pages where the new format has its second copy.
-  const bool lacks_unused_space = state.tail.checkpoint_cursor &&
-                                  decoder.is_paired(state.tail.half) &&
-                                  2 * state.tail.page_index > layout.half_page_count;
-  EVAC_CO_TRY(co_await (state.is_salvaged || lacks_unused_space
-                            ? overwrite_journal(device, layout, state)
-                            : replace_journal(device, layout, state)));
+  EVAC_CO_TRY(co_await (state.is_salvaged ? overwrite_journal(device, layout, state)
+                                          : replace_journal(device, layout, decoder, state)));
   log_message(LogLevel::info,
               "migrated a disk: disk_uuid={} old_format_version={} data_block_count={}",
               layout.uuid, old_version, state.index.get_data_block_count());

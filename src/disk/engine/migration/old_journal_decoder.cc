@@ -1,5 +1,6 @@
 #include "disk/engine/migration/old_journal_decoder.h"
 
+#include "disk/engine/journal_page.h"
 #include "disk/engine/journal_reader.h"
 #include "disk/engine/startup_io.h"
 
@@ -18,18 +19,41 @@ PackedGroup convert_byte_group(PackedGroup group) {
   return group;
 }
 
-Task<Result<bool>> OldJournalDecoder::detect_paired_halves(Device& device) {
+/// Returns empty bytes for an unreadable page.
+Task<Result<Buffer>> OldJournalDecoder::read_page(Device& device, uint64_t offset) const {
   const auto is_conclusive = [&](const Buffer& bytes) {
     return is_all_zero(bytes) || parse_page(bytes);
   };
-  const std::array<bool, 2> previous = std::exchange(is_paired_, {});
+  co_return accept_media_error(
+      device, co_await read_until_stable(device, offset, kPageSize, is_conclusive));
+}
+
+/// A page of format 1 does not record its index, so its predecessor identifies it.
+Task<Result<bool>> OldJournalDecoder::detect_folded_half(Device& device, JournalHalf half) const {
+  const uint32_t index = get_first_folded_index();
+  const Buffer previous_bytes =
+      EVAC_CO_TRY(co_await read_page(device, layout_.get_journal_offset(half.index, index - 1)));
+  const Buffer bytes = EVAC_CO_TRY(co_await read_page(device, get_folded_offset(half, index)));
+  if (previous_bytes.empty() || bytes.empty()) co_return false;
+  const std::optional<StoredPage> previous = parse_page(previous_bytes);
+  if (!previous) co_return false;
+  const uint64_t sequence = previous->header.sequence + 1;
+  if (const std::optional<StoredPage> page = parse_page(bytes)) {
+    co_return page->header.sequence == sequence &&
+        page->header.previous_checksum == previous->checksum;
+  }
+  const Buffer end_marker = build_end_marker(layout_.uuid, sequence, previous->checksum);
+  co_return to_text(bytes.get_span()) == to_text(end_marker.get_span());
+}
+
+Task<Result<bool>> OldJournalDecoder::detect_paired_halves(Device& device) {
+  const std::pair previous(std::exchange(is_paired_, {}), std::exchange(is_folded_, {}));
   for (const uint32_t half : {0, 1}) {
     std::optional<uint64_t> newest_sequence;
     // The first page of the half, and the two possible positions of its copy.
     for (const uint64_t position : {0U, 1U, layout_.half_page_count}) {
       const uint64_t offset = layout_.get_journal_offset(half, 0) + position * kPageSize;
-      const Buffer bytes = EVAC_CO_TRY(accept_media_error(
-          device, co_await read_until_stable(device, offset, kPageSize, is_conclusive)));
+      const Buffer bytes = EVAC_CO_TRY(co_await read_page(device, offset));
       const std::optional<StoredPage> page = bytes.empty() ? std::nullopt : parse_page(bytes);
       if (!page || page->header.page_index != 0 || page->header.sequence <= newest_sequence) {
         continue;
@@ -39,12 +63,19 @@ Task<Result<bool>> OldJournalDecoder::detect_paired_halves(Device& device) {
       newest_sequence = page->header.sequence;
       is_paired_[half] = has_format_1;
     }
+    if (is_paired_[half])
+      is_folded_[half] = EVAC_CO_TRY(co_await detect_folded_half(device, {half}));
   }
-  co_return is_paired_ != previous;
+  co_return std::pair(is_paired_, is_folded_) != previous;
 }
 
 uint64_t OldJournalDecoder::get_page_offset(JournalHalf half, uint32_t page_index,
                                             uint32_t copy) const {
+  if (is_folded(half) && copy > 0) {
+    return page_index >= get_first_folded_index()
+               ? get_folded_offset(half, page_index)
+               : layout_.get_journal_offset(half.index, page_index);
+  }
   return is_paired(half) ? layout_.get_journal_offset(half.index, page_index) + copy * kPageSize
                          : get_copy_offset(layout_, half, page_index, copy);
 }
