@@ -14,4 +14,13 @@ the rolled-back map listed the two absent disks as failed and empty.
 
 **Cost.** A copy that became outdated before format 3, and whose former peers are absent but not removed, now leaves its extent unconfirmed until its server is stopped for the rebuild.
 
-**Not covered.** The rolled-back map has removed one of the absent disks, and has since replaced every member of its own extent.
+## After a removal and a move
+
+The rolled-back map has removed one of the absent disks, and has since replaced every member of its own extent. No member is foreign then, and the removed disk "had left the extent".
+A simulation with nine servers showed it: the first history's copies counted as outdated, and the second was served without a report.
+
+**Fix.** A removed member proves nothing if the later entry has member changes. In one history, those show the descent themselves.
+
+**Test.** `ReplacedGrowthTest`.
+
+**Cost.** As above, also for a copy whose former peers are removed, once its extent has moved in format 3 or later.

@@ -18,4 +18,14 @@ A returning disk did the same: disks keep the revision of an unchanged value, so
 
 **Cost.** A rebuild from a restored image now also prolongs locks by up to an hour.
 
-**Not covered.** Two incomplete rebuilds from disjoint servers, of which the second starts at a higher time, shorten a lock that was set between them. That needs a clock for each history in each lock; it was not built.
+## Disjoint rebuilds
+
+Two incomplete rebuilds from disjoint servers, of which the second starts at a higher time, shortened a lock or an expiry that was set between them. A simulation showed it.
+
+**Fix.** A record that comes from the disks gives each lock and expiry at least the time that it has left by the calendar. That is the option rejected above, with two bounds against a wrong clock:
+the time from the snapshot's creation to that end, and the cluster time of the end. It never shortens anything, so a clock that is ahead leaves the former behaviour.
+A clock for each history in each lock would need no calendar, but a new field that controllers of 0.4 do not maintain.
+
+**Test.** `DisjointRebuildTest`.
+
+**Cost.** A rebuild under a clock that is behind can restart a lock or an expiry.

@@ -7,10 +7,12 @@ namespace evac {
 namespace {
 
 void merge_protection(SnapshotRecord& snapshot, const SnapshotRecord& copy) {
-  const auto get_lock_end = [](const SnapshotRecord& record) {
-    return record.lock_end_time.value_or(RetentionTime()).cluster_time;
-  };
-  if (get_lock_end(copy) > get_lock_end(snapshot)) snapshot.lock_end_time = copy.lock_end_time;
+  if (const std::optional<RetentionTime>& missed = copy.lock_end_time) {
+    // The cluster times can be of two histories, so either can be the later lock.
+    const RetentionTime known = snapshot.lock_end_time.value_or(*missed);
+    snapshot.lock_end_time = {std::max(known.cluster_time, missed->cluster_time),
+                              std::max(known.wall_time, missed->wall_time)};
+  }
   for (const std::string& hold : copy.holds) {
     if (std::ranges::count(snapshot.holds, hold) == 0) snapshot.holds.push_back(hold);
   }
@@ -44,6 +46,18 @@ void insert_missed_snapshot(VolumeRecord& volume, SnapshotRecord snapshot) {
 }
 
 }  // namespace
+
+void prolong_retention(VolumeRecord& volume, RetentionTime now) {
+  for (SnapshotRecord& snapshot : volume.snapshots.records) {
+    for (std::optional<RetentionTime>* time : {&snapshot.expiry_time, &snapshot.lock_end_time}) {
+      if (!*time) continue;
+      Duration& end = (*time)->cluster_time;
+      const Duration time_left = std::min<Duration>(
+          (*time)->wall_time - std::max(now.wall_time, snapshot.creation_time), end);
+      if (time_left > 0s) end = std::max(end, now.cluster_time + time_left);
+    }
+  }
+}
 
 void merge_missed_snapshots(VolumeRecord& volume, const VolumeRecord& copy,
                             Revision revision_base) {

@@ -312,6 +312,52 @@ TEST_P(DivergedFloorTest, FloorOfOneHistoryErasesNoBlockOfTheOther) {
   });
 }
 
+/// Three servers have the first history. The second moves its extent between the other six.
+class ReplacedGrowthTest : public DivergedRollbackTest {
+ protected:
+  ReplacedGrowthTest()
+      : DivergedRollbackTest({.server_count = 9,
+                              .rack_count = 9,
+                              .maximum_disk_latency = 5ms,
+                              .extent_blocks = kExtentBlocks}) {}
+
+  Task<Result<void>> grow_and_fill(uint8_t value) {
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    EVAC_CO_TRY(co_await volume->write(kExtentSize, make_block(value)));
+    co_await volume->close();
+    co_return {};
+  }
+};
+
+TEST_F(ReplacedGrowthTest, RemovalInARolledBackMapFreesNoCopyOfTheOtherHistory) {
+  run_operator([&]() -> Task<Result<void>> {
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    std::vector<Machine*> holders = list_other_servers(list_members({volume_id_, 0}));
+    holders.resize(kReplicaCount);
+    outdated_servers_ = list_other_servers(holders);
+    MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
+    EVAC_CO_TRY(co_await grow_and_fill(2));
+    EVAC_CO_TRY(co_await restore_outdated_cluster(std::move(image)));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, {holders[2]}));
+    EVAC_CO_TRY(co_await grow_and_fill(3));
+    const std::vector<Machine*> first_members = list_members({volume_id_, 1});
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, first_members));
+    co_await sleep_for(1min);
+    EXPECT_THAT(list_members({volume_id_, 1}),
+                testing::Each(testing::Not(testing::AnyOfArray(first_members))));
+    for (Machine* server : {holders[0], holders[1]}) {
+      co_await start_servers({server});
+      EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+      co_await sleep_for(2 * kStartTime);
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_values("scans", 2)), (ValueCounts{{1, 1}, {-1, 1}}));
+    co_return {};
+  });
+}
+
 TEST_F(DivergedRollbackTest, PurgeOfAnotherVolumeWithTheSameIdFreesNoData) {
   run_operator([&]() -> Task<Result<void>> {
     outdated_servers_ = list_other_servers({});

@@ -228,5 +228,35 @@ TEST_F(SnapshotRetentionTest, ReturningDisksWithAHigherClusterTimeShortenNoLock)
   });
 }
 
+/// The parameter is whether the lock returns in a third rebuild, instead of a completion.
+class DisjointRebuildTest : public SnapshotRetentionTest,
+                            public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, DisjointRebuildTest, testing::Bool());
+
+TEST_P(DisjointRebuildTest, HigherClusterTimeOfTheSecondShortensNoLock) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("volume", 1, 1)).id;
+    co_await sleep_for(2s);
+    const std::vector<Machine*> members = stop_members({id, 0});
+    EVAC_CO_TRY(co_await commit_change(encode_record(kClusterTimeKey, Duration(10h))));
+    EVAC_CO_TRY(co_await rebuild_from(members));
+    EVAC_CO_TRY(co_await fill_volume("volume", 2, 1));
+    EVAC_CO_TRY(co_await take_snapshot("volume", "locked", {.lock_duration = 10min}));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(members)));
+    if (GetParam()) {
+      EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    } else {
+      co_await start_servers(members);
+      EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    }
+    EXPECT_EQ(list_snapshot_names("volume"), Names{"locked"});
+    EXPECT_FALSE(co_await delete_snapshot("locked"));
+    co_await sleep_for(11min);
+    EXPECT_TRUE(co_await delete_snapshot("locked"));
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::snapshot_retention_test

@@ -4,10 +4,12 @@
 #include "controller/recovery/loss_event.h"
 #include "controller/recovery/planner.h"
 #include "controller/recovery/unassigned_extents.h"
+#include "map/cluster_time.h"
 #include "map/command_lineage.h"
 #include "map/entry_lineage.h"
 #include "map/ownership.h"
 #include "map/purge_record.h"
+#include "map/snapshot_lineage.h"
 #include "map/volume_lineage.h"
 
 namespace evac {
@@ -222,6 +224,7 @@ class CompletionPlanner {
       get_page(extent).push_back(EVAC_TRY(resolve_entry(extent, served)));
     }
     for (const uint32_t index : unmarked_losses_[volume.id]) volume.layers.record_loss(index);
+    prolong_retention(volume, {get_cluster_time(state_), get_wall_time()});
     plan_.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
     return {};
   }

@@ -107,12 +107,17 @@ bool ExtentEvidence::was_freed_by_member(const Context& context) const {
          std::ranges::any_of(latest->current, [&](DiskId id) { return lacks_copy(context, id); });
 }
 
-bool ExtentEvidence::has_former_member(const Context& context, const ExtentEntry& entry) const {
+bool ExtentEvidence::has_former_member(const Context& context, const ExtentEntry& entry,
+                                       const ExtentEntry& later) const {
   const auto claim_count =
       std::ranges::count_if(entry.current, [&](DiskId id) { return has_claim(context, id); });
-  // A rolled-back map can have removed a member, so a majority of claims outweighs that.
-  return std::cmp_less(claim_count, kMajority) &&
-         std::ranges::any_of(entry.current, [&](DiskId id) { return lacks_copy(context, id); });
+  // A rolled-back map can have removed a member, so a majority of claims outweighs that. So do the
+  // member changes of `later`: its moves can have replaced every member that would be foreign.
+  const auto has_left = [&](DiskId id) {
+    return lacks_copy(context, id) &&
+           (context.table.get_disk(id).is_present || later.member_changes.empty());
+  };
+  return std::cmp_less(claim_count, kMajority) && std::ranges::any_of(entry.current, has_left);
 }
 
 bool ExtentEvidence::has_excluded_write_set(const Context& context, const ExtentEntry& entry,
@@ -212,7 +217,7 @@ bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) c
            !has_ambiguous_member(context, *entry, *later) &&
            (contains_disk(entry->current, context.source_ids[other.source_index]) ||
             descends_from(*later, *entry) || has_common_cutover(*entry, *later) ||
-            (has_former_member(context, *entry) && !has_foreign_member(*later, *entry)));
+            (has_former_member(context, *entry, *later) && !has_foreign_member(*later, *entry)));
   });
 }
 

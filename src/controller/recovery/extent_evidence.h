@@ -89,8 +89,10 @@ class ExtentEvidence {
   bool has_claim(const Context& context, DiskId id) const;
   /// True if the disk `id` is known to have no copy of the extent.
   bool lacks_copy(const Context& context, DiskId id) const;
-  /// True if a member of `entry.current` is known to have left the extent, and at most one has it.
-  bool has_former_member(const Context& context, const ExtentEntry& entry) const;
+  /// True if a member of `entry.current` is known to have left the extent in the history of
+  /// `later`, and at most one has it.
+  bool has_former_member(const Context& context, const ExtentEntry& entry,
+                         const ExtentEntry& later) const;
   /// True if the whole write set of `entry`, with a majority of its `current`, still stores it and
   /// is outside `later`, which then cannot have its writes.
   bool has_excluded_write_set(const Context& context, const ExtentEntry& entry,

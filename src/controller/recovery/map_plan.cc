@@ -3,6 +3,7 @@
 #include "controller/admission.h"
 #include "controller/recovery/planner.h"
 #include "map/purge_record.h"
+#include "map/snapshot_lineage.h"
 #include "map/volume_id.h"
 
 namespace evac {
@@ -115,6 +116,7 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
     if ((may_miss_writes || is_unconfirmed) && !volume.is_shared) {
       volume.layers.keep_unknown_limits(Layer{std::to_underlying(plan.cluster.revision_base)});
     }
+    prolong_retention(volume, {cluster_time, get_wall_time()});
     plan.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
   }
   // The unknown limits stay until these disks are reconciled or removed.
