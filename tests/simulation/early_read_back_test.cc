@@ -1,6 +1,7 @@
 // A drain reads a large extent back while it still copies it, and verifies no less for that.
 
 #include "simulation/scripted_extent.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::early_read_back_test {
 namespace {
@@ -62,6 +63,26 @@ TEST_F(EarlyReadBackTest, ReplacesADamagedCopy) {
     }
     corrupt_blocks(target, kMarkedValue);
     co_return co_await expect_intact_copy(client, target, kIndexInFirstPass);
+  });
+}
+
+TEST_F(EarlyReadBackTest, MissesDamageAfterThePassOfItsBlock) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    constexpr uint32_t kIndexInFirstPass = kBlockCount / 4;
+    const DiskId target = EVAC_CO_TRY(co_await start_move(client, kIndexInFirstPass));
+    cluster.inject_faults(get_slot(target), {.latency = 200ms});
+    SynchronizeRequest::Response progress;
+    while (progress.read_back_block_count == 0) {
+      progress = EVAC_CO_TRY(co_await poll_target(client, target));
+    }
+    EXPECT_FALSE(progress.is_complete);
+    corrupt_blocks(target, kMarkedValue);
+    while (!EVAC_CO_TRY(co_await poll_target(client, target)).is_complete) {
+    }
+    const auto block = co_await call_replica(client, target, Generation::none,
+                                             ReadBlockRequest{.index = kIndexInFirstPass});
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(block && block->has_content));
+    co_return {};
   });
 }
 
