@@ -7,7 +7,7 @@
 | After a snapshot, 16 of 16 refused overwrites of a reserved volume were read afterwards. | The lease came from the extent's hold, which the write could not use. | A retained version leases space outside the hold. | `FullReplicaTest.ReservationLeasesNoSpace*` |
 | Six clients filled a cluster, and up to 629 refused blocks were read afterwards. | The margin covers the requests of one client, and those in flight have no lease. | A disk charges a client's run as a whole. The client then restores the former contents from a member that has refused, or reports `EIO`. | `FullReplicaTest.RunThatTwoMembers*`, `BlockThatOneMember*`, `SharedWrite*` |
 
-With the fix, the second script had 191 refused writes of 1 MiB, and no stored block (one run). Both scripts were removed.
+With the fix, the second script had 187 to 192 refused writes of 1 MiB in five runs, and no stored block. The four runs that counted other errors had none. Both scripts were removed.
 
 | Rejected by reasoning | Why |
 |---|---|
