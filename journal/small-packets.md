@@ -23,7 +23,7 @@ With *stalls*, the round trip is 2 to 6 ms, and each server's packets are held f
 |---|---|---|---|
 | A read of 64 KiB | 9.8 / 9.7 | 7: a request, two segments and an ACK for the data; a request, a response and an ACK for the version | The notice that the read has started, ties, pings |
 | A write of 64 KiB | 15.6 / 18 | 15: two segments, a response and two ACKs for each replica | 1.2 to 1.4 pings with their responses; a second ACK for the data |
-| An idle server, a second | 300 | | 45 heartbeats, each with a keepalive, a response and three ACKs |
+| An idle server, a second | 300 | | 45 heartbeats, each with a keepalive, a response and two ACKs; key exchanges and reports |
 | A copied MiB, calculated | 32 to 192 | | Three packets for each chunk of 16 KiB; the window chooses the size |
 
 Dense connections undercut the minimum, because a later request carries an ACK. With stalls, pings and their ACKs were a fifth of the clients' packets.
@@ -55,18 +55,34 @@ The tie's change gains less than the one notice and its ACK for each read, becau
 
 **The cost.** On a network with stalls, a late connection is noticed up to 75 ms later. A dead server's connection fails by silence, which does not depend on pings.
 
+### Heartbeats
+
+Their keepalives are only 2% of a server's packets, so they were first left alone. But with 47 servers, a controller's machine sent 1,300 packets a second and spent about
+0.3 cores in the kernel and the tunnel. That **extrapolates** to most of its four cores at 500 servers.
+
+A controller now sends no keepalive while it holds a heartbeat. Three alternating runs of the idle cluster, with TLS:
+
+| | Before | After |
+|---|---|---|
+| TCP segments a second, with etcd's | 6,675; 6,656; 6,573 | 4,513; 4,614; 4,572 |
+| Processor time of the controllers, ms a second | 105; 105; 112 | 92; 91; 101 |
+
+A stall of 300 ms, instead of 400, could then have closed a connection, so shards wait 600 ms instead of 500 for a silent controller. Shards of 0.4 do not, until they are upgraded.
+
 ### Not built
 
 | Option | Why not |
 |---|---|
 | No version query for a sole writer | The second replica is what detects an outdated one. Reads would need leases. |
 | One connection for all threads of a server | Requests would carry more ACKs at 50 servers, but hardly at 500, and two thirds of them would wake a second thread. |
-| No keepalive during a heartbeat | It saves about half of a heartbeat's packets, which is 2% of a server's. But a controller's stall of 300 ms, instead of 400, could then close its connections. |
 | A longer ping interval on quiet networks | It would prolong the failover where packets are cheap. |
 
 ## Processor time
 
 A request took 0.2 ms in the client and 0.4 ms in its servers, including their system calls. The profile is flat: no function of the project has 2%, and the checksums have 3%.
-The allocator has 7%, nearly all in one cache miss, because a thread that wakes a few hundred times a second finds its caches cold.
+The allocator has 7%, nearly all in one cache miss, because a thread that wakes a few hundred times a second finds its caches cold. TLS adds about 7%, in the ciphers.
+
+A drain with TLS over loopback copied 1.3 GB/s with 3.3 cores, which is 2.5 ms for each MB, on the source and the target together (one run). The ciphers and the checksums had 18% and 15% of that,
+and the simulated disks' encoding 17%. At 50 MB/s, a server thus spends an eighth of a core on copies. Nothing was changed there.
 
 **What stands in the way** of fewer packets is the protocol's minimum: 8.9 for the reference mix, against the 10.5 that remain in the sparse set-up.

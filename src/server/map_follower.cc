@@ -152,6 +152,7 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
   const std::vector<RpcClient*>& controllers = shard.controllers.get_connections();
   TimePoint& confirmation_time = shard.view_confirmation_times.at(
       std::ranges::find(controllers, &controller) - controllers.begin());
+  controller.extend_silence_limit();
   while (true) {
     const bool includes_health = get_now() >= next_health_time;
     if (includes_health) next_health_time = get_now() + kHealthInterval;

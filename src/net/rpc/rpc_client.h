@@ -67,6 +67,8 @@ class RpcClient {
   void request_reconnect();
   /// Until `time`, sends pings only while the connection is late.
   void suspend_pings(TimePoint time) { ping_resumption_time_ = time; }
+  /// Allows for the keepalive that a server omits; see RpcServer::set_held_request.
+  void extend_silence_limit() { silence_extension_ = kKeepaliveInterval; }
 
  private:
   friend class RpcClientPool;
@@ -153,6 +155,7 @@ class RpcClient {
   std::optional<Duration> ping_age_;
   TimePoint ping_resumption_time_;
   Duration delay_{};
+  Duration silence_extension_{};
   Signal request_sent_;
   IntrusiveList<PendingCall> pending_calls_;
   boost::unordered_flat_map<uint64_t, PendingCall*> calls_by_id_;

@@ -45,7 +45,8 @@ struct RpcServer::Connection : RpcPeer {
       // A keepalive after the last response would delay the detection of a one-way partition.
       const bool is_busy = active_requests > long_poll_count ||
                            (is_receiving_frame && received_bytes != reader.get_received_bytes());
-      if (is_busy && frame_count == sent_frame_count && writer.get_queued_bytes() == 0) {
+      if (is_busy && get_now() >= hold_end_time && frame_count == sent_frame_count &&
+          writer.get_queued_bytes() == 0) {
         send_frame(FrameKind::keepalive, 0, 0, {});
       }
     }
@@ -71,6 +72,8 @@ struct RpcServer::Connection : RpcPeer {
   /// The header of a frame has arrived, but not its end.
   bool is_receiving_frame = false;
   uint64_t sent_frame_count = 0;
+  /// See set_held_request.
+  TimePoint hold_end_time = TimePoint::min();
   Signal request_received;
   Signal request_completed;
 };
@@ -202,6 +205,8 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     if (frame->method == bulk_method_ && !std::exchange(connection->is_bulk, true)) {
       connection->stream->mark_as_bulk();
     }
+    const bool is_held = frame->method == held_method_ && connection->active_requests == 0;
+    connection->hold_end_time = is_held ? get_now() + hold_time_ : TimePoint::min();
     ++connection->active_requests;
     if (is_long_poll(frame->method)) ++connection->long_poll_count;
     AcceptedRequest request{connection, frame->method, frame->call_id,

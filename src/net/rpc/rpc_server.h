@@ -96,6 +96,13 @@ class RpcServer {
   void set_bulk_request() {
     bulk_method_ = std::to_underlying(Request::kMethod);
   }
+  /// While a request of this type is the only one of its connection, it causes no keepalive in its
+  /// first `hold_time`. Its clients need RpcClient::extend_silence_limit.
+  template <typename Request>
+  void set_held_request(Duration hold_time) {
+    held_method_ = std::to_underlying(Request::kMethod);
+    hold_time_ = hold_time;
+  }
   /// The result of `source` multiplies the requests and bytes that a connection may have in
   /// progress.
   void set_limit_factor(std::function<size_t()> source) { get_limit_factor_ = std::move(source); }
@@ -129,6 +136,8 @@ class RpcServer {
   std::function<Uuid()> get_cluster_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   std::optional<uint16_t> bulk_method_;
+  std::optional<uint16_t> held_method_;
+  Duration hold_time_{};
   Semaphore turns_{8};
   std::function<size_t()> get_limit_factor_ = [] { return 1; };
   RpcServerGroup* group_ = nullptr;
