@@ -52,6 +52,8 @@ TEST_F(IsolatedStatusTest, LateHeartbeatBesideAnOfflineServerIsNoSecondFault) {
 }
 
 TEST_F(IsolatedStatusTest, LeaderWithPacketLossReportsNoMissingCopies) {
+  // Each of the 100 trials takes at least 10 s.
+  script_timeout = 30min;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_volume(client, "volume", 32 * kExtentSize));
     co_await sleep_for(kStartTime);
