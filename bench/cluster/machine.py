@@ -9,7 +9,11 @@ from common import read_records
 from harness.cluster import BLOCK_SIZE, JsonObject
 
 PROCESS_ROLES = ("storage", "bench", "controller", "etcd")
-COUNTER_KEYS = ("cpu_seconds", "idle_seconds", "steal_seconds", "received_mb", "sent_mb")
+COUNTER_KEYS = (
+    "cpu_seconds", "idle_seconds", "steal_seconds", "received_mb", "sent_mb", "sent_packets"
+)
+# Smaller copies are those of the working set, which follow replacements by clients.
+MINIMUM_COPY_BLOCK_COUNT = 256
 
 
 def get_percentiles(values: Iterable[float], *percents: int) -> list[float]:
@@ -37,9 +41,12 @@ class Machine:
         return [sample for sample in self.samples if start - 1 <= sample["time"] <= end + 1]
 
     def list_copies(self, start: float, end: float) -> list[JsonObject]:
-        """Returns those that this machine has completed as a target."""
+        """Returns those of filled extents that this machine has completed as a target."""
         copies = [copy for sample in self.samples for copy in sample["copies"]]
-        return [copy for copy in copies if start <= copy["end_time"] <= end]
+        return [
+            copy for copy in copies
+            if start <= copy["end_time"] <= end and copy["block_count"] >= MINIMUM_COPY_BLOCK_COUNT
+        ]
 
     def compute_rates(self, start: float, end: float) -> dict[str, float]:
         """Returns the growth of each counter in a second. Seconds become cores or disks."""
@@ -82,6 +89,7 @@ def summarize_servers(servers: list[Machine], start: float, end: float) -> JsonO
         }),
         "storage_threads_waiting_for_a_core": round(rates["storage_run_queue_seconds"], 2),
         "received_and_sent_mb_per_second": [round(rates["received_mb"]), round(rates["sent_mb"])],
+        "sent_packets_per_second": round(rates["sent_packets"]),
         "round_trip_ms_p50_p99": get_percentiles(
             (value for sample in samples for value in sample["round_trips_ms"]), 50, 99
         ),

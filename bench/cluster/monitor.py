@@ -106,6 +106,7 @@ def sample_machine(interface: str) -> JsonObject:
         "steal_seconds": steal,
         "received_mb": round(int(counters[0]) / 1e6),
         "sent_mb": round(int(counters[8]) / 1e6),
+        "sent_packets": int(counters[9]),
     }
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
-"""Measures the network's limit without the product: all machines pull from peers over bare TCP.
+"""Measures what the network can carry beside the clients: all machines pull over bare TCP.
 
-Start it on all storage servers at once, while the cluster is idle.
+Start it on all storage servers at once, under the clients' load and without a drain.
 """
 
 import argparse

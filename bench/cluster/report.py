@@ -68,12 +68,21 @@ def compute_limits(
     free_disk_count = count_healthy_disks(baseline[0]) - busy_disk_count
     limits = {"disks": round(megabytes / DISK_COPY_MB_PER_SECOND / free_disk_count)}
     if network_rate := get_mean_network_rate(servers):
-        limits["network"] = round(megabytes / len(servers) / (network_rate - rates["received_mb"]))
+        limits["network"] = round(megabytes / len(servers) / network_rate)
     return limits
 
 
 def get_start_time(copy: JsonObject) -> float:
     return float(copy["end_time"] - sum(copy["seconds"].values()))
+
+
+def compute_cutover_seconds(samples: list[JsonObject], percent: int) -> int | None:
+    """Returns when `percent` of the extents had left the flagged disks, if they did."""
+    remaining_count = sum(samples[0]["flagged_extent_counts"]) * (100 - percent) / 100
+    return next((
+        round(sample["time"] - samples[0]["time"]) for sample in samples
+        if sum(sample["flagged_extent_counts"]) <= remaining_count
+    ), None)
 
 
 def summarize_drain(
@@ -111,9 +120,12 @@ def summarize_drain(
         "seconds": round(end - start),
         "mb_per_second_per_healthy_disk": round(rate, 2) if is_complete else 0,
         "limit_seconds": compute_limits(servers, baseline, megabytes),
-        "bare_network_mb_per_second_p10_p50_p90": get_percentiles(
-            (server.network_mb_per_second for server in servers), 10, 50, 90
+        "spare_network_mb_per_second_p0_p10_p50_p90": get_percentiles(
+            (server.network_mb_per_second for server in servers), 0, 10, 50, 90
         ),
+        "cutover_seconds_p50_p90_last": [
+            compute_cutover_seconds(samples, percent) for percent in (50, 90, 100)
+        ],
         "finish_seconds_p50_p90_last": {
             name: get_percentiles((time - start for time in times), 50, 90, 100)
             for name, times in stage_ends.items()
