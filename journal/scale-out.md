@@ -118,3 +118,13 @@ capped links, for which the highest limit exists. They are the next thing to try
 - `evac sim timing` opened all connections at once, and timed out on slow machines. It now changes 256 disks at a time.
 - Every drain was cut off, so there is no rate to the last cutover.
 - `report.py` counts the small copies of replacements in its phases. The rows for 495 servers were computed without them.
+
+# After release 0.4
+
+## Questions
+
+These were written before their runs. One machine emulates the delays, but not the processor time of the tunnels, which decides what a copy costs the clients.
+
+5. On 20 servers, which size of chunk and which limit of the delay give the highest rate within the ratio?
+6. On 50 servers, does the drain end in 60 s, alternating with 5fb9a57c? What does the network carry under the clients' load?
+7. Does that rate hold on the largest cluster with TLS, and does that cluster survive the loss and the return of a rack?
