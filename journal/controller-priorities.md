@@ -50,4 +50,31 @@ The run before the change printed no figures, because it waited for log lines th
 the benchmark's stand-in servers send none). Their pages go to no shard.
 
 **The long writes of the reproduction** do not come from the controllers. Its storage servers have 250 disks on one thread, and spent 68% of their time on following the map, because
-each update visits every disk. They need 3.4 of their four cores, so any other load on those cores makes them fall behind, also before the fault.
+each update visits every disk. With the load generator they need 3.4 of their four cores, so any other load on those cores makes them fall behind, also before the fault.
+In a run with writes of 44 s, they got 1.1 cores and waited for 4.7 more, with no idle time. The same build with 1.9 cores had writes of at most 1.8 s.
+
+Two parts of that work were needless. Each disk looked up and decoded the record of every volume in an update, and now remembers its revision: 25% of a server's time before, 1.4% after.
+And since the confirmation of changes, each heartbeat summed the records of every small disk, which was 9% to 21%. It now does so only after they have changed.
+
+**Duplicates in etcd.** In the benchmark above, 7.7% of the commits were also sent to another member. Waiting up to 500 ms for a member that answers other commits made that 2.8%,
+with 70,000 replacements against 64,000, which is within the noise. It delays the recovery of a lost request, and was not kept.
+
+## The start of a drain
+
+With 492 stand-in servers and slow copies, 328 disks were flagged, which hold 10,341 extents.
+
+| | Before | After |
+|---|---|---|
+| The command, s | 0.9 | 0.4 |
+| Half of the moves have started, s | 5.1, after an election | 1.6 |
+| All have started, s | Over 6.7 | 3.6, of which the drain's ramp takes about 2.3 |
+| The leader's main thread beside all those moves; idle | 27%; 16% | 26%; 16% |
+
+## Not done
+
+These have no bound of their own. None has been seen to overload a controller; they were found by reading.
+
+- `list_volumes`, `raise_fence`, `relay_table`, and the requests of `GroupCommitter` other than opens have no admission queue.
+- Concurrent callers of `status` take turns, and share no computation.
+- A replacement without a target is not remembered, and those of `evict_full_replicas` have no affinity.
+- Requests carry no deadline, and a cancelled call stays queued on a connection that is not read.

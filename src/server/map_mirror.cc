@@ -138,6 +138,7 @@ std::vector<FreeingProof> MapMirror::apply_update(const HeartbeatRequest::Respon
   if (is_enabled_) unstored_position_ = {update.copies->timeline, update.revision};
   if (is_snapshot) {
     unassigned_extents_ = extents_;
+    stored_volume_revisions_.clear();
     is_complete_ = is_enabled_;
     is_commit_urgent_ = is_enabled_;
     if (is_enabled_) next_snapshot_time_ = get_now() + kSnapshotRetryInterval;
@@ -232,6 +233,7 @@ bool MapMirror::apply_extent(const ExtentUpdate& update) {
 void MapMirror::apply_records(const RecordUpdate& update) {
   for (const VolumeId volume : std::exchange(emptied_volumes_, {})) {
     if (has_volume(volume)) continue;
+    stored_volume_revisions_.erase(volume);
     missed_volumes_.erase(volume);
     refused_keys_.erase(make_volume_key(volume));
     store_.get_records().erase_record(make_copy_key(make_volume_key(volume)));
@@ -245,13 +247,25 @@ void MapMirror::apply_records(const RecordUpdate& update) {
            grouping.get_group(parse_disk_key(key).value_or(id_)) == grouping.get_group(id_);
   };
   const bool is_regrouped = std::exchange(grouping_, grouping) != grouping;
+  if (is_regrouped) stored_volume_revisions_.clear();
   for (const RecordCopy& copy : update.records) {
+    const VolumeId volume = copy.key.starts_with(kVolumePrefix)
+                                ? parse_volume_key(copy.key).value_or(VolumeId::none)
+                                : VolumeId::none;
+    if (const auto known = stored_volume_revisions_.find(volume);
+        known != stored_volume_revisions_.end()) {
+      if (known->second == copy.revision) continue;
+      stored_volume_revisions_.erase(known);
+    }
     if (!is_needed(copy.key)) continue;
     missed_keys_.erase(copy.key);
     refused_keys_.erase(copy.key);
     const std::string key = make_copy_key(copy.key);
     const std::optional<StoredCopy> stored = find_record<StoredCopy>(store_, key);
-    if (stored && stored->value == copy.value) continue;
+    if (stored && stored->value == copy.value) {
+      if (volume != VolumeId::none) stored_volume_revisions_[volume] = copy.revision;
+      continue;
+    }
     if (stored && copy.key.starts_with(kVolumePrefix) && keeps_volume_copy(copy)) continue;
     if (stored && has_missed_commands(copy, stored->value)) {
       missed_keys_.insert(copy.key);
@@ -331,6 +345,7 @@ bool MapMirror::put_record(const std::string& key, const std::string& value) {
 /// A missing entry makes at worst its own extent unconfirmed, so entries yield to other records.
 bool MapMirror::put_with_eviction(const std::string& key, const std::string& value) {
   RecordStore& records = store_.get_records();
+  assessed_free_bytes_.reset();
   while (true) {
     const Result<void> result = records.put_record(key, value);
     if (result) return true;
@@ -366,8 +381,13 @@ Revision MapMirror::get_uncommitted_revision() const {
   return committing_revision_ != Revision::none ? committing_revision_ : queued_revision_;
 }
 
-UnstoredRecords MapMirror::list_unstored_records() const {
-  UnstoredRecords records{.is_space_low = is_record_space_low(store_)};
+UnstoredRecords MapMirror::list_unstored_records() {
+  // On a small disk, each heartbeat would otherwise read the records of all volumes.
+  const uint64_t free_bytes = store_.get_records().get_free_bytes();
+  if (std::exchange(assessed_free_bytes_, free_bytes) != free_bytes) {
+    is_space_low_ = is_record_space_low(store_);
+  }
+  UnstoredRecords records{.is_space_low = is_space_low_};
   const auto add_volume = [&](VolumeId volume) {
     records.has_unlisted_volume = records.volumes.size() == UnstoredRecords::kMaximumListedVolumes;
     if (!records.has_unlisted_volume) records.volumes.push_back(volume);

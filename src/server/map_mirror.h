@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
 
@@ -49,7 +50,7 @@ class MapMirror {
   void extend_heartbeat(HeartbeatRequest& request);
   /// Returns DiskReport::uncommitted_revision.
   Revision get_uncommitted_revision() const;
-  UnstoredRecords list_unstored_records() const;
+  UnstoredRecords list_unstored_records();
 
  private:
   /// Call it before the stored records of the volumes are replaced.
@@ -82,8 +83,14 @@ class MapMirror {
   std::set<std::string> missed_keys_;
   /// The map keys whose latest value the record space has refused.
   std::set<std::string> refused_keys_;
+  /// The free record space at which `is_space_low_` was computed, unless a record was put since.
+  std::optional<uint64_t> assessed_free_bytes_;
+  bool is_space_low_ = false;
   /// The free record space after the latest such refusal.
   uint64_t refusal_free_bytes_ = 0;
+  /// The revisions of the volumes' records that the disk is known to store. Each change of an
+  /// extent repeats its volume's record for all disks of the shard.
+  boost::unordered_flat_map<VolumeId, Revision> stored_volume_revisions_;
   /// The next update erases their records, so that data is never durable without its volume's.
   std::vector<VolumeId> emptied_volumes_;
   /// Where the next heartbeat continues in `unassigned_extents_`.
