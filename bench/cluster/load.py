@@ -111,7 +111,7 @@ def run_phase() -> bool:
         }
         filled_path.write_text(json.dumps(volumes))
         return run_bench(
-            arguments, "fill", volumes, "--mode=prefill", "--scatter", "--queue-depth=2",
+            arguments, "fill", volumes, "--mode=prefill", "--scatter", "--queue-depth=4",
             f"--request-size={FILL_REQUEST_SIZE}",
         )
     if arguments.phase == "prefill":
