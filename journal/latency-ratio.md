@@ -59,4 +59,6 @@ With copies that are paced from outside, the simulated read ratio is 0.94 at 1.4
 
 With all of the above, one simulated seed had a read ratio of 1.26. One request of such a disk is longer than the whole wait, so a drain now keeps no client waiting there. In four seeds
 the read p99 went from 124, 127, 125 and 132 ms to 125, 123, 125 and 129, at the same rate. The rest is the request in progress, which cannot be interrupted.
-A baseline of 40 s varied from 103 to 115 ms, so the test takes one of 120 s.
+
+The larger part is not the copying at all. Long after a drain of 5 of the 24 disks has ended, the read p99 is still 130 to 135 ms, against 106 before it, because 19 disks serve the load of 24. After a drain of three it is 113 to 115 (three seeds each).
+The test first drained five, and compared windows of 40 s, whose baseline varied from 103 to 115 ms. It failed or passed with the random sequence, so it now drains three, after a baseline of 120 s.
