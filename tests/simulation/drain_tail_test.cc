@@ -73,6 +73,17 @@ class DrainTailTest : public ScriptedExtentTest {
     fabric.limit_bandwidth(get_server(disk).get_host(), bytes_per_second);
   }
 
+  /// Fails the polls of all moves every 12 s.
+  Task<void> reset_controller_connections() {
+    while (true) {
+      co_await sleep_for(12s);
+      for (const Machine& controller : cluster.get_controllers())
+        fabric.reset_connections(controller.get_host(), 1);
+    }
+  }
+
+  void drain_beside_slow_catch_up(bool has_resets);
+
   DiskId get_target() const { return map.find_entry(extent)->get_active_members().back(); }
 
   void expect_complete_copy(DiskId disk, uint64_t size_bytes = kCopySize) {
@@ -169,7 +180,7 @@ TEST_F(DrainTailTest, CopyLeavesTargetWhoseLinkIsMuchSlowerThanThoseOfOtherServe
   });
 }
 
-TEST_F(DrainTailTest, DrainReplacesMemberThatFetchesMissedWritesSlowly) {
+void DrainTailTest::drain_beside_slow_catch_up(bool has_resets) {
   script_timeout = 30min;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await fill_extents_of_one_disk(client));
@@ -185,6 +196,8 @@ TEST_F(DrainTailTest, DrainReplacesMemberThatFetchesMissedWritesSlowly) {
     EXPECT_TRUE(contains_disk(map.find_entry(extent)->get_write_set(), slow_member));
     const TimePoint start_time = get_now();
     co_await send_drain(client, {entry.current[0]});
+    TaskScope resets;
+    if (has_resets) resets.spawn(reset_controller_connections());
     while (map.find_entry(extent)->has_member(entry.current[0])) co_await sleep_for(100ms);
     EXPECT_LT((get_now() - start_time) / 1s, 100);
     const ReplicaSet disks = map.find_entry(extent)->current;
@@ -193,6 +206,12 @@ TEST_F(DrainTailTest, DrainReplacesMemberThatFetchesMissedWritesSlowly) {
     co_return {};
   });
 }
+
+TEST_F(DrainTailTest, DrainReplacesMemberThatFetchesMissedWritesSlowly) {
+  drain_beside_slow_catch_up(false);
+}
+
+TEST_F(DrainTailTest, FailedPollsDoNotHideSlowMember) { drain_beside_slow_catch_up(true); }
 
 TEST_F(DrainTailTest, ChangeOfSourceEndsBatchOnLinkThatHasBecomeSlow) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

@@ -35,11 +35,13 @@ MoveLedger::Reservation::Reservation(MoveLedger& ledger, DiskId source, DiskId t
   ledger_.reserve_space(target_, size_bytes_);
   ++ledger_.get_account(target_).incoming_count;
   ++ledger_.get_account(source_).outgoing_count;
+  ledger_.peak_copy_count_ = std::max(ledger_.peak_copy_count_, ++ledger_.copy_count_);
   record_progress(0, 0);
 }
 
 MoveLedger::Reservation::~Reservation() {
   set_work(0, 0);
+  if (--ledger_.copy_count_ == 0) ledger_.peak_copy_count_ = 0;
   --ledger_.get_account(source_).outgoing_count;
   Account& account = ledger_.get_account(target_);
   account.advance_clock();

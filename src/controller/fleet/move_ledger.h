@@ -58,6 +58,10 @@ class MoveLedger {
 
   /// True if all remaining moves can run at once. The slowest copy then decides when they end.
   bool is_last_wave() const { return is_last_wave_; }
+  /// Returns the copies in progress, as a share of their peak since there was none.
+  double get_peak_share() const {
+    return peak_copy_count_ > 0 ? static_cast<double>(copy_count_) / peak_copy_count_ : 1;
+  }
   /// Returns the bytes that the disk will hold once its copies have ended.
   uint64_t get_committed_bytes(DiskId disk) const { return get_account(disk).committed_bytes; }
   uint64_t get_planned_budget(DiskId disk) const { return get_account(disk).budget_bytes; }
@@ -105,6 +109,8 @@ class MoveLedger {
   /// Exponentially decaying sums over the completed copies.
   double copied_bytes_ = 0;
   double copy_seconds_ = 0;
+  uint32_t copy_count_ = 0;
+  uint32_t peak_copy_count_ = 0;
   bool is_last_wave_ = false;
 };
 

@@ -18,6 +18,13 @@ constexpr double kSevereYoungSeconds = 3;
 /// The rest of a copy must take this many times as long as another copy, plus its start.
 constexpr double kMinimumRestartGain = 1.3;
 constexpr double kRestartSeconds = 3;
+/// The recent rate of a copy covers one or two times this period, or this part of its age.
+constexpr Duration kMinimumRecentTime = 5s;
+constexpr int kRecentAgeDivisor = 8;
+/// Below this share of the peak number of copies, a new one is faster in inverse proportion, up to
+/// this share of the highest rate that any copy has reached.
+constexpr double kIdlePeakShare = 0.25;
+constexpr double kHighestRateShare = 0.67;
 /// A copy lags while it is this many times slower than expected.
 constexpr double kLagFactor = 3;
 /// A lag predicts the rest of a copy once it has lasted this long, and this share of a whole copy.
@@ -28,12 +35,30 @@ constexpr double kLagCreditSeconds = 2;
 
 }  // namespace
 
+void CopyProgress::start_measurement(Checkpoint checkpoint) {
+  start_ = sample_ = lag_start_ = checkpoint;
+  recent_starts_.fill(checkpoint);
+}
+
+void CopyProgress::record_completion() {
+  if (!start_ || copied_bytes_ < start_->copied_bytes + kMinimumMeasuredCopySize ||
+      get_now() == start_->time)
+    return;
+  fleet_.get_copy_rates().record_whole_copy(
+      fleet_.get_disk(target_).record.kind,
+      static_cast<double>(copied_bytes_ - start_->copied_bytes) /
+          to_seconds(get_now() - start_->time));
+}
+
 void CopyProgress::record_poll(DiskId source, uint64_t copied_bytes) {
   const Checkpoint present{get_now(), copied_bytes};
   // The total starts again if the target has started another job.
   if (std::exchange(copied_bytes_, copied_bytes) > copied_bytes || !start_) {
-    start_ = sample_ = lag_start_ = present;
-    return;
+    return start_measurement(present);
+  }
+  if (present.time - recent_starts_[1].time >=
+      std::max(kMinimumRecentTime, (present.time - start_->time) / kRecentAgeDivisor)) {
+    recent_starts_ = {recent_starts_[1], present};
   }
   if (copied_bytes == 0 || copied_bytes > sample_.copied_bytes ||
       present.time >= sample_.time + kMaximumSampleTime) {
@@ -58,9 +83,20 @@ double CopyProgress::get_expected_rate(DiskId source, DiskId target) const {
                                    : get_rate(target, fleet_.get_copy_slowdown(target)));
 }
 
+double CopyProgress::get_restart_rate(DiskId source, DiskId target) const {
+  const double rate = get_expected_rate(source, target);
+  const double slowdown = std::max(fleet_.get_copy_slowdown(source),
+                                   target == DiskId::none ? 1 : fleet_.get_copy_slowdown(target));
+  const double idle_rate =
+      kHighestRateShare *
+      fleet_.get_copy_rates().get_highest_rate(fleet_.get_disk(target_).record.kind) / slowdown;
+  return std::max(
+      rate, std::min(idle_rate, rate * kIdlePeakShare / fleet_.get_ledger().get_peak_share()));
+}
+
 bool CopyProgress::is_restart_faster(DiskId source, DiskId new_target, uint64_t remaining_bytes,
                                      uint64_t size_bytes) const {
-  const double new_rate = get_expected_rate(source, new_target);
+  const double new_rate = get_restart_rate(source, new_target);
   if (new_rate == 0 || !start_) return false;
   const double restart_seconds = static_cast<double>(size_bytes) / new_rate;
   const double young_seconds = fleet_.get_copy_slowdown(target_) >= kSevereSlowdown
@@ -73,10 +109,12 @@ bool CopyProgress::is_restart_faster(DiskId source, DiskId new_target, uint64_t 
            to_seconds(get_now() - checkpoint.time);
   };
   // The server and the copy must both be slow, unless the copy has lagged for long.
-  double rate = std::max(get_expected_rate(source, target_), get_rate_since(*start_, 0));
+  double rate = std::max(get_expected_rate(source, target_), get_rate_since(recent_starts_[0], 0));
   if (to_seconds(get_now() - lag_start_.time) >=
       std::max(kMinimumLagSeconds, kMinimumLagShare * restart_seconds)) {
-    rate = std::min(rate, kLagFactor * get_rate_since(lag_start_, kLagCreditSeconds * new_rate));
+    rate = std::min(
+        rate, kLagFactor * get_rate_since(lag_start_, kLagCreditSeconds *
+                                                          get_expected_rate(source, new_target)));
   }
   return static_cast<double>(remaining_bytes) >
          rate * (kMinimumRestartGain * restart_seconds + kRestartSeconds);

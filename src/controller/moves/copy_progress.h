@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -19,11 +20,13 @@ class CopyProgress {
  public:
   /// If `is_resumed`, the first poll can report the blocks of an earlier move.
   CopyProgress(Fleet& fleet, DiskId target, bool is_resumed) : fleet_(fleet), target_(target) {
-    if (!is_resumed) start_ = sample_ = lag_start_ = {get_now(), 0};
+    if (!is_resumed) start_measurement({get_now(), 0});
   }
 
   /// `copied_bytes` is the total that the target reports.
   void record_poll(DiskId source, uint64_t copied_bytes);
+  /// Call it after the last poll.
+  void record_completion();
   /// True if `new_target` would copy `size_bytes` clearly sooner than the present target copies
   /// `remaining_bytes`. DiskId::none stands for a target that is not slow.
   bool is_restart_faster(DiskId source, DiskId new_target, uint64_t remaining_bytes,
@@ -39,6 +42,9 @@ class CopyProgress {
     uint64_t copied_bytes = 0;
   };
 
+  void start_measurement(Checkpoint checkpoint);
+  /// Returns the bytes a second of a new copy, which can be higher once most others have ended.
+  double get_restart_rate(DiskId source, DiskId target) const;
   /// Returns the bytes a second that CopyRates predicts, or 0. `target` is as in is_restart_faster.
   double get_expected_rate(DiskId source, DiskId target) const;
 
@@ -47,9 +53,11 @@ class CopyProgress {
   TimePoint creation_time_ = get_now();
   uint64_t copied_bytes_ = 0;
   std::optional<Checkpoint> start_;
+  /// The recent rate is that since the first, which the second replaces periodically.
+  std::array<Checkpoint, 2> recent_starts_;
   /// The end of the last sample for CopyRates.
   Checkpoint sample_;
-  /// Since then, the copy has had less than half of the expected rate.
+  /// Since then, the copy has had less than a third of the expected rate.
   Checkpoint lag_start_;
 };
 

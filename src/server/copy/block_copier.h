@@ -62,7 +62,6 @@ class BlockCopier {
   /// The stages of a second source overlap those of the first, and are not counted.
   CopyTimer* timer_ = &job_.timer;
   size_t batch_blocks_ = shard_.copy_target.get_first_batch_blocks();
-  TimePoint batch_end_time_ = get_now();
   /// The link, and no disk, has limited the last batch.
   bool is_link_slow_ = false;
   /// The last batch shared a slow link with a more urgent copy.

@@ -196,6 +196,21 @@ TEST_F(CopyRatesTest, CopyKeepsTargetIfItsSourceIsAsSlow) {
   EXPECT_FALSE(is_restart_faster(progress));
 }
 
+TEST_F(CopyRatesTest, LastCopyLeavesTargetThatHasBecomeSlowOnceFleetIsIdle) {
+  measure_fleet({{4, 4}});
+  std::list<MoveLedger::Reservation> copies;
+  while (copies.size() < 32) copies.emplace_back(fleet.get_ledger(), DiskId{8}, DiskId{9}, kMiB);
+  CopyProgress progress(fleet, DiskId{4}, false);
+  poll_copy(progress, 10 * kRate, 2s);
+  poll_copy(progress, kRate / 4, 12s);
+  EXPECT_FALSE(is_restart_faster(progress));
+  while (copies.size() > 1) copies.pop_back();
+  // No copy has shown yet that an idle server is any faster.
+  EXPECT_FALSE(is_restart_faster(progress));
+  fleet.get_copy_rates().record_whole_copy(DiskKind::hdd, 6 * kRate);
+  EXPECT_TRUE(is_restart_faster(progress));
+}
+
 TEST_F(CopyRatesTest, FastCopyStaysOnSlowServer) {
   measure_fleet({{4, 8}});
   CopyProgress progress(fleet, DiskId{4}, false);
