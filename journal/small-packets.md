@@ -3,7 +3,7 @@
 ## Problem
 
 On [separate machines](scale-out.md), the kernel and the network's tunnel took a third of all processor time. With 74% more bytes, that share rose only from 29% to 34%,
-so it is mostly spent per packet. A server with its load generator sent 6,600 packets a second for 550 requests.
+so it seemed to be spent mostly per packet. A server with its load generator sent 6,600 packets a second for 550 requests.
 
 ## Method
 
@@ -50,6 +50,9 @@ Together, in three alternating runs of the sparse set-up with stalls:
 | Pings a second | 949; 933; 980 | 105; 237; 32 |
 | Wake-ups of the clients, a second | 7,340; 6,857; 6,799 | 4,838; 4,708; 4,875 |
 | Read p99, ms; other processes disturbed the third runs | 107; 116; 441 | 103; 111; 346 |
+
+On 50 separate machines, in one run, a server then sent 5,700 packets a second instead of 6,600, and the kernel and the tunnel took 26.7% of the processors instead of 28%.
+Their time thus fell far less than the packets, so the guess that it is mostly spent per packet is not confirmed.
 
 The tie's change gains less than the one notice and its ACK for each read, because a read that is queued twice now costs a notice and a request more.
 
