@@ -165,61 +165,69 @@ TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
   });
 }
 
-/// With two flagged disks, the other three are the only sources and targets.
+/// Three of the six disks are flagged, so the other three are the only targets.
 class CopyYieldingTest : public ScriptedClusterTest {
  protected:
   static constexpr uint32_t kExtentBlocks = 1024;
-  static constexpr uint32_t kExtentCount = 8;
+  static constexpr uint32_t kExtentCount = 40;
 
   CopyYieldingTest()
-      : ScriptedClusterTest({.server_count = 5,
-                             .rack_count = 5,
+      : ScriptedClusterTest({.server_count = 6,
+                             .rack_count = 6,
                              .disks_per_server = 1,
-                             .disk_size = 1024 * kMiB,
+                             .disk_size = 2048 * kMiB,
                              .extent_blocks = kExtentBlocks}) {}
 
-  static Task<Result<void>> fill_extent(Volume& volume, uint64_t extent_index) {
+  static Task<Result<void>> fill_extent(Volume& volume, ExtentId extent) {
     for (uint64_t index = 0; index < kExtentBlocks; ++index) {
-      EVAC_CO_TRY(co_await volume.write((extent_index * kExtentBlocks + index) * kBlockSize,
-                                        make_block(1)));
+      EVAC_CO_TRY(co_await volume.write(
+          (uint64_t{extent.index} * kExtentBlocks + index) * kBlockSize, make_block(1)));
     }
     co_return {};
+  }
+
+  /// Returns an extent of `volume` whose only possible target is `target`.
+  ExtentId find_extent_with_target(VolumeId volume, const ReplicaSet& flagged_disks,
+                                   DiskId target) const {
+    for (ExtentId extent{volume, 0};; ++extent.index) {
+      EVAC_CHECK(extent.index < kExtentCount);
+      const ReplicaSet disks = map.find_entry(extent)->current;
+      const auto is_flagged = [&](DiskId disk) { return contains_disk(flagged_disks, disk); };
+      if (std::ranges::count_if(disks, is_flagged) == 1 && !contains_disk(disks, target)) {
+        return extent;
+      }
+    }
   }
 };
 
 TEST_F(CopyYieldingTest, DrainContinuesBesideUrgentCopyThatIsLimitedByItsOwnSource) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const VolumeId id =
-        EVAC_CO_TRY(co_await create_volume(client, "volume",
-                                           uint64_t{kExtentCount} * kExtentBlocks * kBlockSize))
-            .id;
-    const ReplicaSet urgent_set = map.find_entry({id, 0})->current;
-    std::vector<DiskId> shared_disks;
-    ExtentId ordinary{id, 0};
-    while (shared_disks.size() != 2 && ++ordinary.index < kExtentCount) {
-      shared_disks.clear();
-      std::ranges::copy_if(urgent_set, std::back_inserter(shared_disks),
-                           [&](DiskId disk) { return map.find_entry(ordinary)->has_member(disk); });
-    }
-    EVAC_CHECK(shared_disks.size() == 2);
+    const uint64_t size_bytes = uint64_t{kExtentCount} * kExtentBlocks * kBlockSize;
+    const ExtentId urgent{EVAC_CO_TRY(co_await create_volume(client, "volume", size_bytes)).id, 0};
+    const ReplicaSet flagged_disks = map.find_entry(urgent)->current;
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await fill_extent(*volume, 0));
-    EVAC_CO_TRY(co_await fill_extent(*volume, ordinary.index));
-
-    // The urgent extent has one healthy member, and the ordinary extent also has a faster one.
-    const DiskId slow_source = shared_disks[0];
-    std::vector<DiskId> flagged_disks(urgent_set.begin(), urgent_set.end());
-    std::erase(flagged_disks, slow_source);
-    const ReplicaSet ordinary_set = map.find_entry(ordinary)->current;
-    for (const DiskId disk : ordinary_set) {
-      fabric.limit_bandwidth(get_server(disk).get_host(), disk == slow_source ? 2e6 : 12e6);
+    EVAC_CO_TRY(co_await fill_extent(*volume, urgent));
+    std::map<DiskId, ExtentId> extents_by_target;
+    for (const auto& [disk, record] : map.get_disks()) {
+      if (contains_disk(flagged_disks, disk)) continue;
+      extents_by_target[disk] = find_extent_with_target(urgent.volume, flagged_disks, disk);
+    }
+    for (const auto& [target, extent] : extents_by_target) {
+      EVAC_CO_TRY(co_await fill_extent(*volume, extent));
+    }
+    // An ordinary copy needs 6 s, or twice that from a shared source, and the urgent one over 60 s.
+    for (const auto& [disk, record] : map.get_disks()) {
+      fabric.limit_bandwidth(get_server(disk).get_host(),
+                             contains_disk(flagged_disks, disk) ? 1e6 : 12e6);
     }
     const TimePoint start_time = get_now();
     EVAC_CO_TRY(co_await client.get_controllers().call(
-        ChangeDisksRequest{DiskAction::drain, flagged_disks}));
-    while (map.find_entry(ordinary)->has_member(shared_disks[1])) co_await sleep_for(10ms);
-    EXPECT_LT((get_now() - start_time) / 1s, 15);
-    EXPECT_EQ(map.find_entry({id, 0})->current, urgent_set);
+        ChangeDisksRequest{DiskAction::drain, {flagged_disks.begin(), flagged_disks.end()}}));
+    for (const auto& [target, extent] : extents_by_target) {
+      while (!contains_disk(map.find_entry(extent)->current, target)) co_await sleep_for(10ms);
+    }
+    EXPECT_LT((get_now() - start_time) / 1s, 25);
+    EXPECT_EQ(map.find_entry(urgent)->current, flagged_disks);
     co_return {};
   });
 }
