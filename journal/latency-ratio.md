@@ -62,3 +62,36 @@ the read p99 went from 124, 127, 125 and 132 ms to 125, 123, 125 and 129, at the
 
 The larger part is not the copying at all. Long after a drain of 5 of the 24 disks has ended, the read p99 is still 130 to 135 ms, against 106 before it, because 19 disks serve the load of 24. After a drain of three it is 113 to 115 (three seeds each).
 The test first drained five, and compared windows of 40 s, whose baseline varied from 103 to 115 ms. It failed or passed with the random sequence, so it now drains three, after a baseline of 120 s.
+
+## Real processes
+
+    bench/storm/run.py --scenarios nearline --disk-count 80 --disk-gib 24 --extent-mib 256 --baseline-seconds 20 --repeats 3 --sample-verification [--flash-mib 600] --other-binary RELEASE_0.4
+
+**Measured** alternately with release 0.4, with every read verified, on eight cores of a host with a load average of 40 to 170. The new build includes that day's changes to the copy window and to the choice of sources.
+The benchmark had given the other program no flash and its default read cache. Both now get the same. **Bold** misses a target.
+
+| Log | Build | MB/s (target 18; 20) | Read p99 ratio | Write p99 ratio | Write p99 of the first 10 s, over its limit |
+|---|---|---|---|---|---|
+| Hard disks | 0.4 | **15.9; 16.7; 15.7** | 1.23; 1.21; **1.37** | 1.05; **1.27**; 1.16 | 0.89; **1.02**; 0.95 |
+| | New | **16.7; 16.9; 15.9** | 1.23; 1.20; **1.32** | 1.01; 1.20; 1.19 | 0.81; **1.02**; 0.88 |
+| Flash | 0.4 | **17.8; 16.8; 19.6** | **1.30; 1.41**; 1.20 | 8.9 to 12.5; **8.9 to 32.9**; 9.6 to 11.7 ms | **2.5; 4.1; 2.4** |
+| | New | **18.0; 17.3; 18.1** | **1.25; 1.30; 1.27** | 8.7 to 11.8; **6.7 to 17.1; 6.0 to 12.5** ms | 0.99; **1.56; 1.05** |
+
+One volume at Zipf 0.99 on the 24 slow disks, with a drain of five and windows of 40 s, under the same conditions:
+
+| Disks | Build | p99 before | p99 in the drain |
+|---|---|---|---|
+| 4 GiB | 0.4 | 99 / 311; 104 / 328; 102 / 332 | 133 / 442; 135 / 475; 127 / 446 |
+| | New | 97 / 336; 97 / 324; 99 / 328 | **141 / 614**; 117 / 369; 121 / 356 |
+| 192 MiB | 0.4 | A stall of the host; 105 / 242; 103 / 227 | 126 / 455; 154 / 672; 126 / 508 |
+| | New | 101 / 229; 113 / 283; 103 / 238 | **203 / 819; 139 / 655; 128 / 557** |
+
+The first new run on 4 GiB is unexplained. The smallest disks have gained nothing, and may have lost.
+
+## What stands in the way
+
+- **The host decides more than the changes do.** With flash, the build before them drained 20.4 MB/s at a read ratio of 1.18 while 17 of the 32 cores were busy. With 24 to 31 busy cores, timers were 2 to 3 ms late at their p99,
+  and the write p99 was 6 to 9 ms before the drain. A late cancellation of a tied read costs a duplicate: the model copies 21.5, 20.3 and 18.7 MB/s at delays of 0.1, 0.5 and 1 ms. No run of the new build had a quiet host.
+- **Seeks.** In the first new run, transfers got 38% of a disk, client reads 27%, seeks back to a copy 15% and between copies 3.5%, the log 5%, destaging 5%, and waiting for peers 4%. The drain took 59 s against a limit of 34.
+  Each further 1% of rate from a longer wait costs about 0.012 of the read ratio, which has no margin left.
+- With flash at 1.7 times the reference load, the simulated read ratio is 1.26 to 1.27, as before. A wait that is 7% shorter did not change it.
