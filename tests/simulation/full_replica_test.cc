@@ -192,6 +192,36 @@ TEST_P(NewBlockTest, BurstFillsTheLimitAndLeavesNoRefusedBlock) {
   });
 }
 
+TEST_P(NewBlockTest, WriteBesideAFailedMemberGetsNoSpaceOnlyIfNoMemberHasStoredIt) {
+  run_client([&](VolumeClient&) -> Task<Result<void>> {
+    VolumeClient client(*client_network,
+                        {.controllers = cluster.get_controller_addresses(), .io_timeout = 1h});
+    const auto volume = EVAC_CO_TRY(co_await open_empty_volume(client, GetParam()));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(kValue)));
+    const DiskId failing_disk = entry.current[0];
+    const DiskId holder = entry.current[1];
+    // The failure must follow the reservation of a shared version, which needs every member.
+    cluster.inject_faults(get_slot(failing_disk), {.latency = 1s});
+    const auto fail_member = [&]() -> Task<void> {
+      while (find_pages(holder, 2).empty()) co_await sleep_for(1ms);
+      get_server(failing_disk).stop_process(StopKind::kill);
+      co_await sleep_for(kStartTime);
+      EXPECT_TRUE(co_await client.get_controllers().call(
+          ChangeDisksRequest{DiskAction::mark_failed, {failing_disk}, /*is_forced=*/true}));
+    };
+    TaskScope faults;
+    faults.spawn(fail_member());
+    const Result<void> stored = co_await volume->write(kBlockSize, make_block(2));
+    EXPECT_TRUE(!stored && stored.error().code == ErrorCode::io_error);
+    EXPECT_FALSE(find_pages(holder, 2).empty());
+    // The client now knows of the failure, and sends the other members no data.
+    const Result<void> refused = co_await volume->write(2 * kBlockSize, make_block(3));
+    EXPECT_TRUE(!refused && refused.error().code == ErrorCode::no_space);
+    EXPECT_TRUE(find_pages(holder, 3).empty());
+    co_return {};
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Volumes, NewBlockTest, testing::Bool());
 
 TEST_F(FullReplicaTest, NewClientLearnsOfFullDisksFromTheMap) {
