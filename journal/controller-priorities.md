@@ -26,6 +26,18 @@ All figures are measured, one run each, on six cores of a machine that other bui
 - **Renewals at a fixed rate,** instead of 300 ms after the last one has ended, tolerate slower commits. But with one always in flight, every legitimate takeover would conflict. Not built.
 - **A longer queue instead of refusals** would be FIFO. But only a refusal stops a client from asking the other controllers. Instead, a refused replacement now sleeps for at most 0.5 s, not 2 s. That was not measured alone.
 
+## The reproduction
+
+These runs had their cores nearly to themselves, and did not alternate. No write failed.
+
+| Before; after | Longest write (s) | Longest gap of `status`, polled every 2 s (s) | Elections |
+|---|---|---|---|
+| The rack stays down (after only) | 0.8 | 2 | 0 |
+| Beside a drain | 4.4; 1.6 | 8; 4 | 0; 0 |
+| The rack returns after 10 s | 5.3; 0.9 | 4; 3 | 3; 0 |
+
+Both builds fail, or do not reach the write rate, when other work takes the storage servers' cores; see [below](#wrong-guesses).
+
 ## At 12,000 disks
 
     bench/map/run.py --server-count 600 --shards-per-server 3 --volume-count 500 --extents-per-volume 256 --phases outage
