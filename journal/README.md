@@ -85,6 +85,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [Fixed throttle against feedback](copy-throttle.md)
 - [A window per connection instead of the central throttle](copy-window.md)
 - [The copy window under jitter](copy-window-under-jitter.md)
+- [The tail of a drain](tail-of-a-drain.md)
 - [The leader samples the extents of a large storm](sampled-move-candidates.md)
 - [A new block is refused before any replica stores it](new-blocks-lease-space.md)
 - [Space in a rack outage, and rebalancing beside unsteady disks](rack-outages-and-making-room.md)

@@ -164,7 +164,7 @@ TEST_F(DrainTailTest, CopyLeavesTargetWhoseLinkIsMuchSlowerThanThoseOfOtherServe
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await fill_extents_of_one_disk(client));
     const DiskId flagged = entry.current[0];
-    for (const auto& [disk, record] : map.get_disks()) limit_link(disk, 5e6);
+    for (const auto& [disk, record] : map.get_disks()) limit_link(disk, 1e7);
     TaskScope commands;
     co_await start_drain(client, {flagged}, commands);
     const DiskId slow_target = get_target();
@@ -190,7 +190,7 @@ void DrainTailTest::drain_beside_slow_catch_up(bool has_resets) {
     EVAC_CO_TRY(co_await fill_extent(client, 0));
     // The missed writes take that link 112 s.
     for (const auto& [disk, record] : map.get_disks())
-      limit_link(disk, disk == slow_member ? 3e5 : 5e6);
+      limit_link(disk, disk == slow_member ? 3e5 : 1e7);
     get_server(slow_member).resume_process();
     co_await sleep_for(kStartTime);
     EXPECT_TRUE(contains_disk(map.find_entry(extent)->get_write_set(), slow_member));

@@ -33,6 +33,14 @@ constexpr double kMinimumLagShare = 0.25;
 /// A lag can end at any time, so it is credited with this many seconds at the expected rate.
 constexpr double kLagCreditSeconds = 2;
 
+/// Returns the bytes a second of a copy on a server that is not slow, or 0. The copies of a short
+/// drain can end before they give a reference rate.
+double get_normal_rate(Fleet& fleet, DiskId disk) {
+  const DiskKind kind = fleet.get_disk(disk).record.kind;
+  const double rate = fleet.get_copy_rates().get_reference_rate(kind);
+  return rate > 0 ? rate : kHighestRateShare * fleet.get_copy_rates().get_highest_rate(kind);
+}
+
 }  // namespace
 
 void CopyProgress::start_measurement(Checkpoint checkpoint) {
@@ -75,7 +83,7 @@ void CopyProgress::record_poll(DiskId source, uint64_t copied_bytes) {
 
 double CopyProgress::get_expected_rate(DiskId source, DiskId target) const {
   const auto get_rate = [&](DiskId disk, double slowdown) {
-    return fleet_.get_copy_rates().get_reference_rate(fleet_.get_disk(disk).record.kind) / slowdown;
+    return get_normal_rate(fleet_, disk) / slowdown;
   };
   const double source_rate = get_rate(source, fleet_.get_copy_slowdown(source));
   return std::min(source_rate, target == DiskId::none
@@ -121,8 +129,7 @@ bool CopyProgress::is_restart_faster(DiskId source, DiskId new_target, uint64_t 
 }
 
 bool CopyProgress::is_catch_up_slow(uint64_t copied_bytes, uint64_t size_bytes) const {
-  const double rate =
-      fleet_.get_copy_rates().get_reference_rate(fleet_.get_disk(target_).record.kind);
+  const double rate = get_normal_rate(fleet_, target_);
   const double seconds = to_seconds(get_age());
   return copied_bytes > 0 && seconds >= kMinimumLagSeconds &&
          rate * seconds >= std::max(kMinimumLagShare * static_cast<double>(size_bytes),

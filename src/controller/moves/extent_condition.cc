@@ -1,6 +1,7 @@
 #include "controller/moves/extent_condition.h"
 
 #include "controller/moves/placement.h"
+#include "map/quorum.h"
 
 namespace evac {
 namespace {
@@ -153,6 +154,17 @@ bool is_leaving_working_member(const Fleet& fleet, ExtentId extent, const Extent
          count_copies(fleet, extent, entry) == kReplicaCount;
 }
 
+/// True if writes wait for the cutover, because they need two of `current`: the transition leaves
+/// both an absent member and one that refuses them.
+bool lacks_writable_majority(const Fleet& fleet, const ExtentEntry& entry) {
+  const auto is_refusing = [&](const FleetDisk& disk) {
+    return !is_absent(disk) && contains_disk(entry.evicted, disk.record.id);
+  };
+  return !share_majority(entry.current, entry.get_write_set()) &&
+         count_disks(fleet, entry.current, is_absent) == 1 &&
+         count_disks(fleet, entry.current, is_refusing) > 0;
+}
+
 /// True if no target of the transition is usable at present, and one may recover soon.
 bool awaits_target(const Fleet& fleet, const ExtentEntry& entry) {
   bool can_recover = false;
@@ -250,6 +262,7 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
       kind = MoveKind::early_repair;
     // Writes that went to a target which has since failed must not wait for the grace period.
     if (online_count <= 1 && (kind || entry.is_moving())) kind = MoveKind::repair;
+    if (lacks_writable_majority(fleet, entry)) kind = MoveKind::repair;
   } else {
     kind = find_misplacement(fleet, state, entry);
     if (kind != MoveKind::repair && count_disks(fleet, entry.current, is_flagged) > 0) {

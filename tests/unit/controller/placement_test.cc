@@ -47,6 +47,15 @@ TEST_F(PlacementTest, SpreadsNewExtentsEvenlyOverDistinctRacks) {
   for (const auto& [disk, count] : counts) EXPECT_NEAR(count, 100, 5);
 }
 
+TEST_F(PlacementTest, OfflineMemberBesideFullOneGetsNoGracePeriod) {
+  add_disks(6);
+  set_presence(1, DiskPresence::offline);
+  entry = entry.start_transition(make_set(2, 3, 4));
+  EXPECT_EQ(find_move_kind(), std::nullopt);
+  entry = entry.start_transition(make_set(3, 4, 5), DiskId{2});
+  EXPECT_EQ(find_move_kind(), MoveKind::repair);
+}
+
 TEST_F(PlacementTest, PlannedMoveTakesNoFlaggedFullOrSameRackDisk) {
   add_disks(5);
   add_disk(6, 2);
