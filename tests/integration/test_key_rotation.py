@@ -53,6 +53,25 @@ def test_controller_that_missed_a_rotation_creates_a_newer_key(start_cluster):
     assert (states[previous_id], states[key_id]) == ("retired", "current")
 
 
+def test_key_that_only_a_paused_controller_holds_is_superseded(start_cluster):
+    cluster = start_cluster(servers=3, racks=3, gateways=1)
+    servers = cluster.list_process_names("storage")
+    cluster.pause_processes(*servers)
+    cluster.kill_processes("controller-1", "controller-2")
+    with ThreadPoolExecutor() as executor:
+        rotation = executor.submit(cluster.run_json, "key", "rotate")
+        wait_until(lambda: len(cluster.run_json("key", "list")) > 1, "a second key")
+        cluster.pause_processes("controller-0")
+        cluster.start_process("controller-1")
+        cluster.resume_processes(*servers)
+    cluster.resume_processes("controller-0")
+    key_id = rotation.result()["id"]
+    assert [name for name in servers if not has_key(cluster, name, key_id)] == []
+    wait_until(lambda: len(cluster.run_json("key", "list")) > 2, "the superseded key")
+    keys = cluster.run_json("key", "list")
+    assert [key["id"] for key in keys if key["state"] == "current"] == [key_id]
+
+
 def test_slow_controllers_create_one_key(start_cluster, tmp_path):
     cluster = start_cluster(servers=3, racks=3, gateways=1)
     with contextlib.ExitStack() as stack:

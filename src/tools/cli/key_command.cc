@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kKeyPollInterval = 100ms;
 constexpr Duration kListingTimeout = 2s;
 constexpr Duration kReplicationTimeout = 30s;
+/// A created key that the answering controller still lacks after this time is superseded.
+constexpr Duration kKeySpreadTimeout = 10s;
 
 std::string_view get_key_state(const KeyDescription& key, Uuid current_key_id) {
   if (key.id == current_key_id) return "current";
@@ -72,6 +74,7 @@ Result<std::optional<Uuid>> request_key(ClusterSession& session, RotateKeyReques
 Result<Uuid> create_current_key(ClusterSession& session) {
   RotateKeyRequest request;
   std::optional<Uuid> created_id;
+  TimePoint spread_deadline = TimePoint::max();
   for (const TimePoint deadline = get_now() + kReplicationTimeout; get_now() < deadline;
        session.wait_for(kKeyPollInterval)) {
     const auto listing = EVAC_TRY(session.call_controller(ListKeysRequest{}));
@@ -84,10 +87,17 @@ Result<Uuid> create_current_key(ClusterSession& session) {
     const bool is_outranked = std::ranges::any_of(listing.keys, [&](const KeyDescription& key) {
       return key.id == listing.current_key_id && key.generation >= request.generation;
     });
-    if (request.generation > 0 && !is_outranked) continue;
+    // The controller that has created the key can have stopped before it has passed it on.
+    const bool is_missing = get_now() >= spread_deadline &&
+                            std::ranges::none_of(listing.keys, [&](const KeyDescription& key) {
+                              return key.id == created_id;
+                            });
+    if (request.generation > 0 && !is_outranked && !is_missing) continue;
+    if (is_missing) ++request.generation;
     for (const KeyDescription& key : listing.keys)
       request.generation = std::max(request.generation, key.generation + 1);
     created_id = EVAC_TRY(request_key(session, request));
+    spread_deadline = get_now() + kKeySpreadTimeout;
   }
   return make_error(ErrorCode::timeout,
                     "the new key is not used until three controllers or three storage servers have "
