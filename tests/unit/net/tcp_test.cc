@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "base/codec.h"
 #include "test_support.h"
 
 namespace evac::tcp_test {
