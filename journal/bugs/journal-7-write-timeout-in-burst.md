@@ -66,7 +66,7 @@ Simulated on seeds 1 to 400, all with hard disks and `io_timeout=0.3s`, no fault
 None is kept. **What stands in the way:** at each of the 68 timeouts, a disk had been executing a request in all 60 samples of the last 0.3 s, with client requests queued. A disk completes 25 to 40 requests in that time,
 and four clients with three workers for each volume ask for more. Another order only moves the timeout to other requests. Restarting the timeout while a *disk's* queue advances would end it, but would give up the promise that a request ends by then.
 
-The requirement that every write ends within 0.3 s cannot be met, so the check now states when it applies. `SaturationMonitor` samples each hard disk every 5 ms, and a write's timeout is accepted only beside a saturated one.
+The requirement that every write ends within 0.3 s cannot be met, so the check now states when it applies. `SaturationMonitor` samples each hard disk every 5 ms, and a write's timeout is accepted only beside a saturated one ([later narrowed](../tests-changed-with-the-fixes-of-0.4.md#the-exemption-of-write-timeouts)).
 With a write log, the busiest disk worked for at least 80% of the time at 287 timeouts, because a write also waits for its ring; the limit there is two thirds.
 
 | | Before | Now |

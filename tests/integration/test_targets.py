@@ -78,7 +78,8 @@ def wait_for_writes(guest):
 
 
 def run_iscsi_tests(guest, names, expected_failure_count=0):
-    output = guest.run(f"iscsi-test-cu --dataloss --normal -t {names} {ISCSI_ARGUMENTS} || true")
+    output = guest.run(f"iscsi-test-cu --dataloss --normal -t {names} {ISCSI_ARGUMENTS}",
+                       expected_status=1 if expected_failure_count else 0)
     run_count, failure_count = re.search(r"tests +\d+ +(\d+) +\d+ +(\d+)", output).groups()
     assert int(run_count) > 0 and int(failure_count) == expected_failure_count, output
 

@@ -77,7 +77,8 @@ class FullReplicaTest : public ScriptedExtentTest {
     Buffer data = Buffer::allocate(block_count * kBlockSize);
     std::ranges::fill(data.get_span(), std::byte{2});
     const Result<void> result = co_await volume.write(index * kBlockSize, data);
-    EXPECT_TRUE(!result && result.error().code == expected_code);
+    EXPECT_TRUE(!result && result.error().code == expected_code)
+        << (result ? "" : result.error().message);
   }
 
   /// Sends a new block to all members, like a client that ends before it undoes the write. Its
@@ -531,7 +532,21 @@ TEST_F(FullReplicaTest, PartialTrimNeedsNoSpaceAfterWriteThatNoReplicaStored) {
 TEST_F(FullReplicaTest, PartialTrimReplacesFailedWriteThatOneReplicaStored) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto writer = EVAC_CO_TRY(co_await fill_disks(client));
-    co_await write_without_lease(client, *writer, kFittingBlockCount);
+    // The large disk stores the write, and is unreachable before the refusals can cause an undo.
+    const std::string large_host = get_server(find_large_disk()).get_host();
+    for (const DiskId disk : list_small_disks())
+      fabric.block_link(get_server(disk).get_host(), "client");
+    TaskScope write;
+    write.spawn(write_without_lease(client, *writer, kFittingBlockCount, 1, ErrorCode::timeout));
+    co_await sleep_for(20ms);
+    fabric.block_link("client", large_host);
+    for (const DiskId disk : list_small_disks())
+      fabric.unblock_link(get_server(disk).get_host(), "client");
+    co_await write.join();
+    fabric.reset_connections("client", 1);
+    fabric.unblock_link("client", large_host);
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount + 1);
+
     EVAC_CO_TRY(co_await writer->write_zeroes(0, kBlockSize));
     EVAC_CO_TRY(co_await writer->write_zeroes(kFittingBlockCount * kBlockSize, kPageSize));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 0);

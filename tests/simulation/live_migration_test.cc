@@ -51,13 +51,18 @@ TEST_F(LiveMigrationTest, CancellationBeforeTheFirstWriteLeavesTheSourceUntouche
     EVAC_CO_TRY(co_await source->write(0, make_block(1)));
     VolumeRecord expected_record = get_record();
     for (const bool is_closed : {false, true}) {
-      const Connection destination =
-          co_await connect_run(other, make_successor_options(source_run, "b"));
+      const OpenOptions destination_run = make_successor_options(source_run, "b");
+      const Connection destination = co_await connect_run(other, destination_run);
       EXPECT_EQ(co_await read_block(destination), 1);
-      if (is_closed) co_await destination->close();
+      if (is_closed) {
+        co_await destination->close();
+      } else {
+        // Only the random activation ID is taken from the record.
+        expected_record.sessions.standbys.push_back(
+            {get_record().sessions.standbys.at(0).activation_id, destination_run.token, "b"});
+      }
     }
-    // Only a standby depends on these fields.
-    expected_record.sessions.standbys = get_record().sessions.standbys;
+    // Only a standby depends on this field.
     expected_record.sessions.contender_generation = get_record().sessions.contender_generation;
     EXPECT_EQ(encode_value(get_record()), encode_value(expected_record));
     co_return co_await source->write(0, make_block(2));

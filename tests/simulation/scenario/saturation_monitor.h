@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <map>
+#include <set>
+#include <vector>
 
 #include "simulation/scenario/copy_monitor.h"
 
@@ -13,20 +15,24 @@ class SaturationMonitor {
  public:
   /// The only `io_timeout` that a saturated disk may make a write exceed.
   static constexpr Duration kIoTimeout = 300ms;
+  /// The limit of such timeouts in one run: about twice the highest count of the seeds in CI.
+  static constexpr uint64_t kMaximumTimeoutCount = 32;
 
   explicit SaturationMonitor(const CopyMonitor& monitor) : monitor_(monitor) {}
 
   /// Samples the hard disks until it is cancelled.
   Task<void> run();
-  /// True if one disk has been executing requests while it had client requests, for nearly all of
-  /// the last kIoTimeout. A disk that idles or hangs is not saturated.
-  bool has_saturated_disk(bool has_write_log) const;
+  /// True if one of `members`, or the host of one's ring, has been executing requests while it had
+  /// client requests, for nearly all of the last kIoTimeout. An idle or hung disk is not saturated.
+  bool has_saturated_disk(const std::set<Uuid>& members, bool has_write_log) const;
 
  private:
   struct Sample {
     /// See MonitoredDevice::get_oldest_request.
     uint64_t device_request = 0;
     uint32_t client_queue_length = 0;
+    /// See LogStatistics::bound_disk_tags.
+    std::vector<uint32_t> bound_disk_tags;
   };
 
   const CopyMonitor& monitor_;

@@ -202,15 +202,30 @@ void Workload::check_error(Session& session, const Request& request, const Error
   session.is_fenced |= is_fenced;
   if (is_fenced || is_disconnected || volume.is_deleted || (is_unavailable && !is_success_required))
     return;
-  const bool awaits_write = request.is_write || error.message.contains("for an earlier write");
-  if (awaits_write && error.message.contains("io_timeout=") &&
-      saturation_.has_saturated_disk(plan_.layout.write_log.has_value())) {
+  // The write for which a read has waited began earlier, and so has timed out first.
+  const bool awaits_write = request.is_write || (error.message.contains("for an earlier write") &&
+                                                 saturation_timeout_count_ > 0);
+  if (awaits_write && error.code == ErrorCode::timeout && error.message.contains("io_timeout=") &&
+      saturation_timeout_count_ < SaturationMonitor::kMaximumTimeoutCount &&
+      has_saturated_member(volume, request)) {
     ++saturation_timeout_count_;
     return;
   }
   simulator_.report_failure(fmt::format("request failed: volume={} block={} is_write={}: {}",
                                         volume.record.id, request.first_block, request.is_write,
                                         error.message));
+}
+
+bool Workload::has_saturated_member(const TestVolume& volume, const Request& request) const {
+  std::set<Uuid> members;
+  for (size_t index = 0; index < request.block_count; ++index) {
+    const auto entry = map_.find_entry(get_address(volume, request.first_block + index).extent);
+    if (!entry) continue;
+    for (const DiskId id : entry->get_active_members()) {
+      if (const DiskRecord* disk = map_.find_disk(id)) members.insert(disk->uuid);
+    }
+  }
+  return saturation_.has_saturated_disk(members, plan_.layout.write_log.has_value());
 }
 
 Task<Result<void>> Workload::execute_read(Session& session, uint64_t offset, uint64_t length,

@@ -109,6 +109,8 @@ class Workload {
   Task<Result<void>> execute_request(Session& session, Request request);
   void check_error(Session& session, const Request& request, const Error& error,
                    bool is_success_required);
+  /// True if a disk that serves an extent of `request` is saturated.
+  bool has_saturated_member(const TestVolume& volume, const Request& request) const;
   Task<Result<void>> execute_read(Session& session, uint64_t offset, uint64_t length,
                                   std::span<Operation* const> operations);
   Task<Result<void>> execute_write(Session& session, uint64_t offset, uint64_t length,
