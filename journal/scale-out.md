@@ -128,3 +128,90 @@ These were written before their runs. One machine emulates the delays, but not t
 5. On 20 servers, which size of chunk and which limit of the delay give the highest rate within the ratio?
 6. On 50 servers, does the drain end in 60 s, alternating with 5fb9a57c? What does the network carry under the clients' load?
 7. Does that rate hold on the largest cluster with TLS, and does that cluster survive the loss and the return of a rack?
+
+All figures are measured. The machines have three cores, and their hosts took 8% to 16% of their processor time on average, and up to 70% of single machines'.
+[The window](copy-window-under-jitter.md), [the tail](tail-of-a-drain.md), [small packets](small-packets.md) and [the tolerated delay](tolerated-delay.md) have the options. Question 5 is answered in the first.
+
+## 50 servers
+
+[Scale-out](../docs/reference/scale-out.md#50-servers) has the alternating runs. The steps to them ran once each, so differences of 20% mean little:
+
+| Build | 50%, 90% and all cutovers, s | Why the last were last |
+|---|---|---|
+| 5fb9a57c | 59, over 150, over 150 | Copies with a slow source or target |
+| Stall allowance, chunks, yielding, slow servers avoided | 36, 49, over 130 | Twelve cutovers waited for a slow member that stayed, and fetched missed writes at 50 KB/s. |
+| Restarts near the end, second sources | 42, 55, 111 | Two copies stayed for 100 s on a target that had become slow, and one waited for such a member. |
+| Slow members replaced, with TLS | 46, 59, 82 | Half-done copies at 1 to 2.5 times the usual duration |
+| The same with TLS, but an earlier build and without `libIPSec_MB` | 71, 86, 104 | The server took 18% of the processors before the flags instead of 12%. |
+
+**The limit is 22 s.** Beside the clients, bare TCP carried a median of 185 MB/s to a server, 89 at the tenth percentile and 20 on the slowest, and a server must receive 3.9 GB. The disks need 8 s.
+That transfer ignores the clients' latency, and does no checksums or disk I/O. The best drain took 3.2 times the limit. **What stands in the way of 60 s:**
+
+1. **Processors.** Copies run at 80 to 95 MB/s a server, which alone needs 45 s. The faster servers then have only a fifth of their processor time idle, and the tunnel and kernel take 44%.
+   A higher delay target reached 114 MB/s, with a median read of 34 ms instead of 19.
+2. **The start and the end.** The first 9 s run at about half that rate. A connection has no probe for 2 to 4 s, and so a low limit; a prior from the thread's other connections is untried.
+3. **The tail** is 21% to 43% of the time, for under 10% of the bytes. 22% to 34% of the moves left a target.
+
+**A regression.** Before any flag, the median client's write p99 is 370 to 470 ms, against 105 to 171 in release 0.4. Release 0.4 takes the busy extents off a server that is always late.
+Now a client waits up to 500 ms for it, and rarely evicts it. That is the likely cause; the longer ping interval came in at the same time, and the two were not separated.
+Replacements are not reliably fewer either: 20 to 51 a second against 15 to 44, although most are now temporary. The next attempt should evict for good when a server's median delay is high, within a budget.
+The change stays, because the old behaviour is worse at full size: release 0.4 sent its controllers 1,000 to 4,000 requests a second without a fault, against about 180 replacements in the drain below.
+
+## Where the time goes: 495 servers, again
+
+The build is 5375655d, with TLS, two threads a server, 480 load generators and 264,000 operations a second. The fill ended after 100 s, which cut off the last part of 171 generators.
+
+| | |
+|---|---|
+| Elapsed | 176 s for 1,873 GB in 15,130 extents: 1.1 MB/s per healthy disk, which is 43% of the 2.6 of 50 servers with TLS (target 80%) |
+| Limit | About 21 s for the network, extrapolated from the transfer beside the clients of 50 servers. The disks need 7 s. |
+| Flags committed | 2.4 s after the first sample |
+| Copies started: 10%, 50%, 90% | 20, 51, 62 s; restarts count from their last start |
+| Last copy read back, by target server: 50%, 90% | 110, 131 s |
+| Flagged disk empty: 50%, 90%, last | 114, 131, 176 s |
+| Cutovers: 50%, 90%, last | 81, 102, 176 s |
+| One copy: 10%, 50%, 90% | 12, 25, 44 s |
+| Requests until 90%, p50 / p99 | Reads 26 / 158 ms, writes 55 / 389 ms. The 20 s before the flags had not settled: 21 / 231 and 41 / 672. Near the end of the drain, with hardly a copy left, they were 19 / 77 and 38 / 139. |
+| Processors until 131 s | Computing: 14% server, 6% load generator. Sending: 40% kernel and tunnel. 9% stolen, 32% idle. |
+| Disks until 131 s | 37% clients, 7% copies with their seeks, 55% idle |
+| A copy waits for | 75% the transfer, 12% its source, 7% the read-back, 4% its writes |
+| Why the last were last | Single copies of 50 to 140 s, on targets with a slowdown of 1 to 3.7, which were too far along to restart |
+
+The machines mostly waited, and first of all **for the leader**. Half of the copies started after 51 s, where 50 servers start nearly all within 5 s, and servers copied 40 to 56 MB/s instead of 85.
+
+- For the first 20 s, only 2,500 moves were active. The fill and the start of the clients had left 6,400, with 560 replacements a second.
+- In the first 100 s, 25,800 moves failed and were planned again: 14,100 because a call to a server got no answer in time, and 11,700 because the entry or its condition had changed.
+- The leader used 1.7 cores, and its machine sent 30,000 packets a second. From the totals of its threads, the main thread was busy for about 80% of the whole run. No profile was taken.
+
+The next steps are a profile of the leader with 15,000 moves, one poll for each server instead of each member of each move, and a plan that outlasts a timeout.
+
+### The loss of a rack
+
+A further 330 disks with 16,007 extents were then flagged, but those extents were mostly empty. Five seconds later, 15 servers were cut off for 40 s. Each change of the network took up to 6 s to reach all machines.
+
+| Period | Read / write p99, ms | Longest request, s |
+|---|---|---|
+| Before | 77 / 139 | 1.7 |
+| The first 14 s of the loss | 178 / 1,835 | 11.1 |
+| The rest of the loss | 81 / 143 | 21.7 |
+| 26 s from the return | 81 / 186 | 5.1 |
+
+No request failed, the leader stayed, and the largest controller had 989 MiB. The 300 disks were recorded as `offline` 5 s after the cut began, and the drain ended about 20 s after the return.
+Clients requested about 15,000 replacements in all, where release 0.4 had 10,000 a second. The target of 5 s is missed: 55 of the 480 clients had a longer request, and the median client's longest took 3.9 s.
+
+### Bugs that showed
+
+| What | Known about it |
+|---|---|
+| One write failed after 30 s, without a fault, early in the drain. | Its extent had four replacements in 16 s, and reached epoch 18. The last member did not respond. Not traced. |
+| 38 clients had a request of over 5 s in the drain, without a fault. | The load generators share the servers' machines, of which 23 lost over a quarter of their processor time. |
+| The leader changed once, when the clients started. | Not traced |
+| Running servers were recorded as `offline`: 63 events. | Not traced |
+| In a first attempt, new disks registered at 25 to 60 a second, and in the second at 240. | One commit for each shard, in sequence. The first had three threads a server, and for part of the time a fill. |
+
+## Mistakes in this procedure
+
+- The machines lacked `libIPSec_MB`, which is loaded at run time and so missing from `ldd`.
+- A barrier let the first fill of 495 servers begin when a sixth of the disks had registered. Repeating the start cost a quarter of that run.
+- A load generator on a starved machine cannot send its open loop, and its backlog then sets the p99 of all requests. The median client's p99 is the useful figure.
+- `evac disk undrain` takes many seconds to end the moves, and some complete, so it cannot repeat a drain. A copy of all data directories after the fill can, in 5 s.

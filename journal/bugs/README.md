@@ -5,6 +5,11 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 
 ## Bugs of release 0.4
 
+- [`--lock 6M` locked for six minutes (archive-9)](0.4-archive-9-months-as-minutes.md)
+- [`key rotate` failed when its controller paused](0.4-key-rotation-waits-for-paused-controller.md)
+- [`key rotate` rotated three times on a slow machine](0.4-ci-hedged-key-rotation.md)
+- [`volume show` kept the controllers busy after its callers had gone (overload-5)](0.4-overload-5-volume-show-outlives-callers.md)
+- [A `client` certificate changed a snapshot through a lagging server (clients2-1, connectors-18)](0.4-clients2-1-client-changes-snapshot.md)
 - [A backup took half of its volume's limit (archive-10)](0.4-archive-10-backup-takes-limit.md)
 - [A client that had opened 10,000 volumes was fenced while it wrote (clients2-3)](0.4-clients2-3-session-report-exceeds-its-limit.md)
 - [A cluster refused the restore of its own large volume (backup-16)](0.4-backup-16-restore-of-large-volume.md)
@@ -15,7 +20,10 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A deletion that had failed took effect when a partition healed (clients2-5)](0.4-clients2-5-failed-deletion-takes-effect.md)
 - [A device that died during its scan counted as an empty ring (followup-3)](0.4-followup-3-dead-device-reads-as-empty-ring.md)
 - [A disk that could not store its replay never opened (writelog-1, writelog-4)](0.4-writelog-1-4-replay-keeps-disk-closed.md)
+- [A drain triples the write p99 of slow disks (site-7)](0.4-site-7-drain-delays-writes-on-slow-disks.md)
+- [A drain's target damages a block after its read-back (drains-1, A9)](0.4-drains-1-damage-after-read-back.md)
 - [A failed demotion left no writable site (archive-6, field-6)](0.4-archive-6-demotion-without-snapshot.md)
+- [A failed write can change a block under the destination of a migration (A16, open)](0.4-A16-failed-write-changes-migrated-block.md)
 - [A flash device that returned after a rebuild stayed offline (fixes2-5)](0.4-fixes2-5-flash-device-stays-offline-after-rebuild.md)
 - [A forced promotion of a group mixed two snapshots (backup-8)](0.4-backup-8-promotion-by-name.md)
 - [A full record space lost and damaged snapshots](0.4-snapshots-2-full-record-space-loses-snapshots.md)
@@ -27,6 +35,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A loss that was accepted during a pull was never restored (tools2-1)](0.4-tools2-1-loss-during-transfer.md)
 - [A migrated guest wrote after `volume fence` (connectors-6)](0.4-connectors-6-guest-writes-after-fence.md)
 - [A mirror without any pull raised no check (backup-13)](0.4-backup-13-no-first-pull.md)
+- [A partitioned gateway reported the size from before a growth (J19)](0.4-J19-former-size-in-a-partition.md)
 - [A planned promotion lacked the last writes after an early `mirror start` (backup-11)](0.4-backup-11-early-mirror-start.md)
 - [A power loss during a migration silently truncated a journal of format 1 (J14)](0.4-J14-migration-truncates-journal.md)
 - [A power loss restored the mark of a confirmed disk](0.4-seed-61-erased-mark-returns.md)
@@ -48,17 +57,20 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A server crashed when it registered again during `disk add` (followup-4)](0.4-followup-4-addition-outlives-registrar.md)
 - [A server stopped looking for its missing flash device (writelog-6)](0.4-writelog-6-late-flash-is-never-found.md)
 - [A session report ended another tenant's writer, or exhausted a controller (tenants-3, tenants-4)](0.4-tenants-3-session-report-ends-other-writer.md)
+- [A silent NBD connection counted as open (J22), and a proxy hides a closed one (A11)](0.4-J22-A11-silence-counts-as-proof.md)
 - [A snapshot returned blocks that were written after it (core2-1)](0.4-core2-1-snapshot-reads-later-data.md)
 - [A stop after the removal of a dead disk was reported as unclean (fixes2-4)](0.4-fixes2-4-stop-after-disk-removal-is-unclean.md)
 - [A stop left writes in the log, or looked clean although it was not (writelog-7, followup-5)](0.4-writelog-7-followup-5-unclean-stop.md)
 - [A third site kept data beyond the end of a smaller snapshot (backup-1)](0.4-backup-1-stale-tail.md)
 - [A version floor caused two histories](0.4-procedures-13-floor-causes-two-histories.md)
+- [accept-salvage gave up the write logs of the other members (followup-2)](0.4-followup-2-acceptance-ignores-logs-of-peers.md)
 - [After a rebuild, an acceptance ignored the missing logs of other members](0.4-fixes2-5-acceptance-after-rebuild-ignores-logs.md)
 - [An abandoned write to a shared volume replaced a later one (core-1, followup-9, connectors-1, connectors-15)](0.4-core-1-abandoned-shared-write.md)
 - [An export left a hold that never ended (backup-14)](0.4-backup-14-export-leaks-hold.md)
 - [An export mixed text into its image, or replaced a new file (backup-10, backup-18)](0.4-backup-10-export-targets.md)
 - [An import purged the volume that another had just completed (backup-4)](0.4-backup-4-import-purges-complete-volume.md)
 - [An operator certificate alone destroyed a locked snapshot (tenants-1)](0.4-tenants-1-operator-destroys-locked-snapshot.md)
+- [An operator's `accept-salvage` damaged a locked snapshot (fixes3-4)](0.4-fixes3-4-operator-salvages-locked-snapshot.md)
 - [Blank disks hid a lost map](0.4-procedures-5-blank-disks-hide-lost-map.md)
 - [Concurrent backups destroyed a file or continued a former chain (backup-3, followup-6)](0.4-backup-3-concurrent-backups.md)
 - [Deleting snapshots aborted all three servers of an extent (snapshots-1, review-1)](0.4-snapshots-1-deletion-aborts-servers.md)
@@ -68,6 +80,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [No locked snapshot reached the secondary (archive-1)](0.4-archive-1-mirror-skips-locked-snapshots.md)
 - [One write after an incomplete rebuild dropped a locked snapshot](0.4-snapshots-14-incomplete-rebuild-drops-snapshot.md)
 - [Operations before a late replay (J15)](0.4-J15-late-replay.md)
+- [qemu-img crashed on a long chain of backups (backup-9)](0.4-backup-9-long-chain.md)
 - [Snapshots changed after `accept-salvage` (snapshots-11, J3, A18, A2)](0.4-snapshots-11-acceptance-changes-snapshot.md)
 - [Snapshots could read wrong blocks after an incomplete rebuild](0.4-A3-J9-J17-snapshots-after-an-incomplete-rebuild.md)
 - [Submitted writes exhausted the memory of the library's process (connectors-16)](0.4-connectors-16-library-copies-exhaust-memory.md)
@@ -82,9 +95,8 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [Two doubtful cases were served instead of awaited (A5, J26, A6), and J13](0.4-A5-A6-old-value-instead-of-a-wait.md)
 - [Volume records exceeded one message, so servers never started (snapshots-3, review-3, tenants-2)](0.4-snapshots-3-records-exceed-a-message.md)
 - [Writes that a rebuild had taken in were freed](0.4-procedures-1-2-merged-writes-are-freed.md)
-- [`--lock 6M` locked for six minutes (archive-9)](0.4-archive-9-months-as-minutes.md)
-- [accept-salvage gave up the write logs of the other members (followup-2)](0.4-followup-2-acceptance-ignores-logs-of-peers.md)
-- [qemu-img crashed on a long chain of backups (backup-9)](0.4-backup-9-long-chain.md)
+- [Writes took effect despite `ENOSPC` (drains-7, snapshots-7, J49)](0.4-drains-7-snapshots-7-refused-write-is-stored.md)
+- [Writes waited for the grace period beside a full and an offline member](0.4-write-waits-beside-full-and-offline-member.md)
 
 ## Replication and synchronization
 
