@@ -16,6 +16,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A deeply nested manifest crashed the backup commands (tenants-17)](0.4-tenants-17-nested-manifest.md)
 - [A delayed creation gave a deleted UUID to other contents (snapshots-12)](0.4-snapshots-12-reused-uuid.md)
 - [A deleted snapshot's version was never freed (A31, seed 780022757)](0.4-A31-retained-version-is-never-freed.md)
+- [A version that was destaged after its snapshot's deletion was never freed (seed 750000035)](0.4-seed-750000035-destaged-version-is-never-freed.md)
 - [A deletion on the source rolled the secondary back (backup-2)](0.4-backup-2-secondary-goes-back.md)
 - [A deletion that had failed took effect when a partition healed (clients2-5)](0.4-clients2-5-failed-deletion-takes-effect.md)
 - [A device that died during its scan counted as an empty ring (followup-3)](0.4-followup-3-dead-device-reads-as-empty-ring.md)

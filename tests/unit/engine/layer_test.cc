@@ -392,6 +392,35 @@ TEST(LayeredFrameTest, ReclamationIncludesARecordThatADestagingHasNotCommitted) 
   EXPECT_EQ(store.count_retained_records(make_extent(0)), 0);
 }
 
+TEST(LayeredFrameTest, DestagingErasesAnUnneededVersionBelowTheHead) {
+  for (const bool is_trim : {true, false}) {
+    SCOPED_TRACE(is_trim);
+    LoggedServer server(1, /*has_flash=*/true);
+    server.restart();
+    BlockStore& store = *server.disks[0].store;
+    ASSERT_TRUE(server.write(0, make_layered_block(0, 0, 1)));
+    server.bind_disk(0);
+    Block block = make_layered_block(0, 0, 2);
+    if (is_trim) block = {.index = 0, .version = block.version};
+    const uint64_t logged_count = store.get_log_statistics().logged_write_count;
+    ASSERT_TRUE(server.write(0, block));
+    // The first write outside the base layer is direct, so it precedes the frame in the index.
+    ASSERT_TRUE(server.write(0, make_layered_block(0, 1, 3)));
+    ASSERT_EQ(store.get_log_statistics().logged_write_count, logged_count + 1);
+    // The snapshot is deleted, and the only reclamation precedes the destaging.
+    const auto table = std::make_shared<LayerTable>();
+    table->set_layers(make_extent(0).volume, {.head = Layer{1}});
+    store.set_layer_table(table);
+    ASSERT_TRUE(server.runtime.run(store.reclaim_versions(make_extent(0))));
+    ASSERT_EQ(store.count_retained_records(make_extent(0)), 0);
+    ASSERT_EQ(store.get_record_table(make_extent(0), 0, 1).size(), 2);
+    server.runtime.run_for(3s);
+    EXPECT_EQ(store.get_record_table(make_extent(0), 0, 1).size(), 1);
+    EXPECT_EQ(store.get_block_info(make_extent(0), 0).version, (Version{1, 3}));
+    EXPECT_TRUE(server.read(0, 0));
+  }
+}
+
 TEST(LayeredFrameTest, LargestHeaderFitsInItsPage) {
   const store::FrameIdentity identity{UINT64_MAX,
                                       UINT64_MAX,
