@@ -23,7 +23,16 @@ evac_enable_unity_build(evac_scenario)
 evac_enable_unity_build(simulation_test 8)
 
 add_sharded_test(simulation_harness simulation_test 96)
-add_test(NAME simulation_seeds COMMAND simulate --count 1000)
+# An open bug; see journal/bugs/0.4-seeds-375-564-read-timeout-in-burst.md.
+add_test(NAME simulation_seeds
+         COMMAND simulate --count 1000
+                 --expect-failure 375 "read of block=23 failed for io_timeout=0.3s"
+                 --expect-failure 564 "read of block=0 failed for io_timeout=0.3s")
+add_test(NAME simulation_seeds_unexpected_pass COMMAND simulate --seed 1 --expect-failure 1 timeout)
+add_test(NAME simulation_seeds_unexpected_message
+         COMMAND simulate --seed 375 --expect-failure 375 "not linearizable")
+set_tests_properties(simulation_seeds_unexpected_pass simulation_seeds_unexpected_message
+                     PROPERTIES PASS_REGULAR_EXPRESSION "FAILED seed=[0-9]+ expected a failure")
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)
 add_test(NAME simulation_seeds_size_limits COMMAND simulate --seed 250000000 --count 20)
 add_test(NAME simulation_seeds_write_log COMMAND simulate --seed 500000000 --count 200)

@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <map>
+#include <string>
 #include <thread>
 
 #include "base/log.h"
@@ -28,6 +29,8 @@ struct Options {
   uint64_t maximum_failures = 20;
   bool checks_determinism = false;
   bool is_verbose = false;
+  /// The seeds that show an open bug, each with a substring of its failure message.
+  std::map<uint64_t, std::string> expected_failures;
 };
 
 /// Shared between the worker processes. Workers are processes so that an abort ends only one seed.
@@ -51,6 +54,17 @@ void report_failed_seed(Progress& progress, uint64_t seed, std::string_view mess
   std::fflush(stdout);
 }
 
+void check_expected_failure(Progress& progress, uint64_t seed, std::string_view expected_message,
+                            const ScenarioResult& result) {
+  if (!result.failure || !result.failure->contains(expected_message)) {
+    return report_failed_seed(progress, seed,
+                              fmt::format("expected a failure with \"{}\", but the result is: {}",
+                                          expected_message, result.failure.value_or("passed")));
+  }
+  fmt::print("XFAIL seed={} {}\n", seed, *result.failure);
+  std::fflush(stdout);
+}
+
 void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   ScenarioResult result = run_scenario(seed);
   if (options.checks_determinism && run_scenario(seed).trace_hash != result.trace_hash) {
@@ -68,7 +82,10 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   progress.migration_count += result.migration_count;
   progress.snapshot_count += result.snapshot_count;
   progress.virtual_milliseconds += result.virtual_milliseconds;
-  if (!result.failure) {
+  if (const auto expected = options.expected_failures.find(seed);
+      expected != options.expected_failures.end()) {
+    check_expected_failure(progress, seed, expected->second, result);
+  } else if (!result.failure) {
     ++progress.passed_count;
   } else {
     report_failed_seed(progress, seed, *result.failure);
@@ -142,6 +159,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1U, evac::simulation::kMaximumJobCount));
   app.add_option("--max-failures", options.maximum_failures, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
+  app.add_option("--expect-failure", options.expected_failures,
+                 "A seed that must fail, and a substring of its failure message");
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare the trace hashes");
   app.add_flag("--verbose", options.is_verbose, "Log every request, fault and map change");

@@ -1,0 +1,34 @@
+# A read times out on three saturated hard disks (open)
+
+**Found by** seeds 375 and 564 of the cluster simulation. After the faults have ended, a read that waits for no write fails with `io_timeout=0.3s`.
+All figures are simulated.
+
+**Cause.** The other replicas cannot help, because a burst has saturated all three members. In the last second of seed 375, the queues of the three
+disks reached 73 to 86 client requests, and the longest wait of a single device read on each was 1.0 to 1.3 s. In seed 564, those were 58 to 67 requests and 0.54 to 0.59 s.
+Writes had already [timed out](journal-7-write-timeout-in-burst.md) in both runs, 9 and 12 times. In release 0.4, the first such timeout ended a run, which would have hidden these reads.
+
+Three weaknesses of the client add to the wait:
+
+- The hedge delay is four times the mean read latency, without a limit. It was 0.3 to 1.2 s, and so exceeded `io_timeout`. Neither read was tied to a second replica.
+- Seed 375: the read had the data from two members, but the version was not known to be saved. `ReadAttempt::request_confirmations` does not ask a member for its version
+  while a request for data is queued there, so the read lacked the third confirmation.
+- Seed 564: after 0.8 s, the first member returned an outdated version. It had not been asked for its version separately, and the second request for data had queued only after 0.46 s.
+
+No copy ran on the disks of seed 375. The changes since release 0.4 were not bisected.
+
+## Options
+
+| Variant | Seed 375 | Seed 564 | Seeds 1 to 1,000 |
+|---|---|---|---|
+| Unchanged | A read times out | A read times out | 2 fail |
+| A doubtful read also asks for the version of a hard disk on which its request for data is queued | Over 32 write timeouts | Passes | 1 fails |
+| The hedge delay is at most 150 ms | Over 32 write timeouts | Passes | Not run |
+| Both | Over 32 write timeouts | Passes | Not run |
+
+None is kept. Each gives seed 564 another history, so its pass proves nothing, and none bounds the wait in three full queues.
+The first variant deserves a directed test and a comparison on many seeds. A bound needs admission control, as for writes.
+
+**Test.** Both seeds are expected failures (`--expect-failure` in `tests/simulation/CMakeLists.txt`). The range fails if either passes or fails with another message,
+so a change of the simulated histories has to update that list. `check_planted_bugs.py` does not use the list: it reports `INCONCLUSIVE` if one of these seeds is the first to fail.
+
+**Tracing.** `--verbose` starts a timer for each hard disk (`time_logger_` in `block_store.cc`), with which seed 564 has another history and passes. Its trace was taken without that timer.
