@@ -16,7 +16,6 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A deeply nested manifest crashed the backup commands (tenants-17)](0.4-tenants-17-nested-manifest.md)
 - [A delayed creation gave a deleted UUID to other contents (snapshots-12)](0.4-snapshots-12-reused-uuid.md)
 - [A deleted snapshot's version was never freed (A31, seed 780022757)](0.4-A31-retained-version-is-never-freed.md)
-- [A version that was destaged after its snapshot's deletion was never freed (seed 750000035)](0.4-seed-750000035-destaged-version-is-never-freed.md)
 - [A deletion on the source rolled the secondary back (backup-2)](0.4-backup-2-secondary-goes-back.md)
 - [A deletion that had failed took effect when a partition healed (clients2-5)](0.4-clients2-5-failed-deletion-takes-effect.md)
 - [A device that died during its scan counted as an empty ring (followup-3)](0.4-followup-3-dead-device-reads-as-empty-ring.md)
@@ -42,8 +41,8 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A power loss restored the mark of a confirmed disk](0.4-seed-61-erased-mark-returns.md)
 - [A printed command ran a tenant's shell code, and lacked its options (tenants-5, tenants-11)](0.4-tenants-5-printed-command-runs-shell-code.md)
 - [A promotion printed a time after writes that it lacked (backup-7)](0.4-backup-7-creation-time.md)
-- [A read times out on three saturated hard disks (open)](0.4-seeds-375-564-read-timeout-in-burst.md)
 - [A rack's loss stopped the controllers (overload-1, overload-2, overload-3)](0.4-overload-1-rack-loss-stops-controllers.md)
+- [A read times out on three saturated hard disks (open)](0.4-seeds-375-564-read-timeout-in-burst.md)
 - [A rebuild merged the copies of former members (procedures-3, procedures-4, J7, J8)](0.4-procedures-3-missing-entry-counts-as-membership.md)
 - [A rebuild took the writes of one history for outdated](0.4-J6-floor-of-other-history-erases-blocks.md)
 - [A refused or failed revert left an intact volume partial (snapshots-8, snapshots-9, snapshots-10)](0.4-snapshots-8-9-10-revert-stays-partial.md)
@@ -58,6 +57,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A secondary that a pull had filled could not be promoted (backup-5, backup-12, backup-15)](0.4-backup-5-full-secondary.md)
 - [A server crashed when it registered again during `disk add` (followup-4)](0.4-followup-4-addition-outlives-registrar.md)
 - [A server stopped looking for its missing flash device (writelog-6)](0.4-writelog-6-late-flash-is-never-found.md)
+- [A server that paused briefly lost its extents (overload-4)](0.4-overload-4-pausing-server-loses-extents.md)
 - [A session report ended another tenant's writer, or exhausted a controller (tenants-3, tenants-4)](0.4-tenants-3-session-report-ends-other-writer.md)
 - [A silent NBD connection counted as open (J22), and a proxy hides a closed one (A11)](0.4-J22-A11-silence-counts-as-proof.md)
 - [A snapshot returned blocks that were written after it (core2-1)](0.4-core2-1-snapshot-reads-later-data.md)
@@ -65,6 +65,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A stop left writes in the log, or looked clean although it was not (writelog-7, followup-5)](0.4-writelog-7-followup-5-unclean-stop.md)
 - [A third site kept data beyond the end of a smaller snapshot (backup-1)](0.4-backup-1-stale-tail.md)
 - [A version floor caused two histories](0.4-procedures-13-floor-causes-two-histories.md)
+- [A version that was destaged after its snapshot's deletion was never freed (seed 750000035)](0.4-seed-750000035-destaged-version-is-never-freed.md)
 - [accept-salvage gave up the write logs of the other members (followup-2)](0.4-followup-2-acceptance-ignores-logs-of-peers.md)
 - [After a rebuild, an acceptance ignored the missing logs of other members](0.4-fixes2-5-acceptance-after-rebuild-ignores-logs.md)
 - [An abandoned write to a shared volume replaced a later one (core-1, followup-9, connectors-1, connectors-15)](0.4-core-1-abandoned-shared-write.md)
