@@ -18,3 +18,8 @@ The ranges overlap, so the fixes have no measurable cost here. The rate follows 
 
 Not measured: flash logs, separate machines, and the renewals' load on etcd at 12,000 disks. The [record of the write order](bugs/0.4-core-1-abandoned-shared-write.md) has the
 write latency of shared volumes.
+
+## After the changes for separate machines
+
+The same storm, **measured** in three alternating runs at a735c0e8: 13.9 MB/s (13.2 to 14.0), against 13.2 (12.8 to 13.6) for 5fb9a57c.
+The read ratio is 1.15 to 1.16 against 1.07 to 1.15, and the write ratio 1.14 to 1.26 against 1.07 to 1.15, with a write p99 in the drain of 49 to 50 ms against 48 to 51.

@@ -59,3 +59,6 @@ A read that waits for a write cannot end before it, and does time out in seed 56
 The longer baseline is justified: it has less variance, and the limit is the same. The smaller drain is justified only in part. [The measurement](latency-ratio.md#reads-on-slow-disks) shows that the loss of five disks
 alone raises the read p99 to 1.23 to 1.27 times its former value, so the first workload could not judge the copying. But a client sees that ratio whatever its cause.
 The test thus shows a ratio below 1.25 for a drain of an eighth of such disks. For a fifth it is not reliably met, and no test shows that.
+
+`test_salvage_without_entries_needs_force_beside_a_missing_log_after_a_rebuild` failed once. It repeated one `disk accept-salvage` for all disks, which stops at its first error.
+One attempt had accepted the first disk while the second was being reopened, so each later attempt stopped at the first. The test now names one disk in each command; its assertions are unchanged.

@@ -40,6 +40,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A power loss during a migration silently truncated a journal of format 1 (J14)](0.4-J14-migration-truncates-journal.md)
 - [A power loss restored the mark of a confirmed disk](0.4-seed-61-erased-mark-returns.md)
 - [A printed command ran a tenant's shell code, and lacked its options (tenants-5, tenants-11)](0.4-tenants-5-printed-command-runs-shell-code.md)
+- [A process of a new cluster got no revocation witnesses, or only one](0.4-ci-incomplete-witness-list.md)
 - [A promotion printed a time after writes that it lacked (backup-7)](0.4-backup-7-creation-time.md)
 - [A rack's loss stopped the controllers (overload-1, overload-2, overload-3)](0.4-overload-1-rack-loss-stops-controllers.md)
 - [A read times out on three saturated hard disks (open)](0.4-seeds-375-564-read-timeout-in-burst.md)

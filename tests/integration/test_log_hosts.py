@@ -162,7 +162,9 @@ def test_salvage_without_entries_needs_force_beside_a_missing_log_after_a_rebuil
         attach_device(device)
 
     def accept_salvaged_disks():
-        cluster.run("disk", "accept-salvage", *cluster.list_disk_ids(), expected_status=None)
+        # One command would stop at a disk that an earlier attempt has accepted.
+        for salvaged_id in cluster.list_disk_ids():
+            cluster.run("disk", "accept-salvage", salvaged_id, expected_status=None)
         cluster.run("map", "reconcile", expected_status=None)
         return cluster.get_status()["health"] == "ok"
 

@@ -236,7 +236,8 @@ Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocat
 }
 
 const std::vector<std::string>& RevocationService::list_witnesses() {
-  if (get_now() >= witness_expiry_time_) {
+  // The list of a cluster whose servers are still registering would leave a process without any.
+  if (get_now() >= witness_expiry_time_ || witnesses_.size() < kReplicaCount) {
     witnesses_ = select_revocation_witnesses(controller_.get_map());
     witness_expiry_time_ = get_now() + kRevocationPollInterval;
   }
