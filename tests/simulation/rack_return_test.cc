@@ -115,27 +115,39 @@ class CompletionRampTest : public ScriptedClusterTest {
 
   CompletionRampTest() : ScriptedClusterTest({.disks_per_server = 10, .extent_blocks = 1}) {}
 
-  /// Gives every extent of `volume` a substitute for one member, as writes during an outage do.
+  /// Gives each entry a substitute for one member, as writes during an outage do.
+  ExtentPage make_moving_page(ExtentId first_extent) const {
+    ExtentPage page = map.decode_page(first_extent);
+    for (ExtentEntry& entry : page) {
+      ReplicaSet next = entry.current;
+      next[0] = std::ranges::find_if(map.get_disks(), [&](const auto& element) {
+                  return std::ranges::none_of(entry.current, [&](DiskId member) {
+                    return map.find_disk(member)->server == element.second.server;
+                  });
+                })->first;
+      std::ranges::sort(next);
+      entry = entry.start_transition(next);
+    }
+    return page;
+  }
+
   Task<Result<void>> start_transitions(VolumeId volume) {
     const std::unique_ptr<MapStore> store = database.create_store("client");
     Transaction transaction;
     for (uint32_t index = 0; index < kExtentCount; index += kEntriesPerPage) {
-      ExtentPage page = map.decode_page({volume, index});
-      for (ExtentEntry& entry : page) {
-        ReplicaSet next = entry.current;
-        next[0] = std::ranges::find_if(map.get_disks(), [&](const auto& element) {
-                    return std::ranges::none_of(entry.current, [&](DiskId member) {
-                      return map.find_disk(member)->server == element.second.server;
-                    });
-                  })->first;
-        std::ranges::sort(next);
-        entry = entry.start_transition(next);
-      }
-      transaction.changes.push_back(encode_record(make_page_key({volume, index}), page));
+      transaction.changes.push_back(
+          encode_record(make_page_key({volume, index}), make_moving_page({volume, index})));
       if (transaction.changes.size() < Transaction::kMaximumSize) continue;
       EVAC_CO_TRY(co_await store->commit(std::exchange(transaction, {})));
     }
     co_return {};
+  }
+
+  Task<Result<Revision>> commit_page(ExtentId first_extent, ExtentPage page) {
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    Transaction transaction;
+    transaction.changes.push_back(encode_record(make_page_key(first_extent), page));
+    co_return co_await store->commit(std::move(transaction));
   }
 
   /// Counts the extents whose completion has returned their writes to `current`.
@@ -176,6 +188,39 @@ TEST_F(CompletionRampTest, DrainStartsBesideABacklogOfCompletions) {
         ChangeDisksRequest{DiskAction::drain, {map.find_entry(extent)->current[0]}}));
     while (map.find_entry(extent)->epoch == Epoch::first) co_await sleep_for(10ms);
     EXPECT_GT(map.get_moving_extents().size(), kExtentCount / 2);
+    co_return {};
+  });
+}
+
+TEST_F(CompletionRampTest, RepairStartsBesideAStreamOfCompletions) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const VolumeId volume =
+        EVAC_CO_TRY(co_await create_volume(client, "volume", kExtentCount * kBlockSize)).id;
+    const ExtentId extent{EVAC_CO_TRY(co_await create_volume(client, "repaired", kBlockSize)).id,
+                          0};
+    // The size query of each completion then lasts until the next ones have started.
+    fabric.set_conditions({.minimum_latency = 150ms, .maximum_latency = 200ms});
+    uint32_t index = 0;
+    const auto start_stream = [&]() -> Task<void> {
+      for (; index < kExtentCount; index += kEntriesPerPage) {
+        EXPECT_TRUE(co_await commit_page({volume, index}, make_moving_page({volume, index})));
+        co_await sleep_for(100ms);
+      }
+    };
+    TaskScope stream;
+    stream.spawn(start_stream());
+    co_await sleep_for(2s);
+    // Two copies on one server need a repair.
+    ExtentPage page = map.decode_page(extent);
+    ReplicaSet& members = page[0].current;
+    const auto disks = map.list_server_disks(map.find_disk(members[0])->server);
+    members[1] = disks[disks[0]->id == members[0] ? 1 : 0]->id;
+    std::ranges::sort(members);
+    EVAC_CO_TRY(co_await commit_page(extent, page));
+    const TimePoint start_time = get_now();
+    while (map.find_entry(extent)->epoch == Epoch::first) co_await sleep_for(10ms);
+    EXPECT_LT((get_now() - start_time) / 1ms, 3000);
+    EXPECT_LT(index, kExtentCount);
     co_return {};
   });
 }

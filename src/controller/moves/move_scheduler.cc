@@ -89,7 +89,7 @@ Task<void> MoveScheduler::run() {
 }
 
 SchedulerLoad MoveScheduler::get_load() const {
-  if (!std::ranges::all_of(queues_, std::ranges::empty) || std::ranges::max(planning_counts_) > 0) {
+  if (!std::ranges::all_of(queues_, std::ranges::empty) || !planning_order_.is_empty()) {
     return SchedulerLoad::queueing;
   }
   return moves_.empty() ? SchedulerLoad::idle : SchedulerLoad::copying;
@@ -259,9 +259,7 @@ void MoveScheduler::cancel_outdated_moves(bool have_conditions_changed) {
 
 void MoveScheduler::erase_move(ExtentId extent) {
   const std::unique_ptr<RunningMove> running = std::move(moves_.extract(extent).mapped());
-  const size_t rank = running->move.get_urgency().rank;
-  --running_counts_[rank];
-  planning_counts_[rank] -= running->is_planning ? 1 : 0;
+  --running_counts_[running->move.get_urgency().rank];
 }
 
 void MoveScheduler::update_ramp_limit() {
@@ -293,7 +291,7 @@ void MoveScheduler::start_moves() {
     running_count += running_counts_[rank];
     const bool is_completion = rank == Urgency::kCompletionRank;
     for (; !queue.empty() && running_count < move_limit_ &&
-           planning_counts_[rank] < kMaximumPlanningMoves &&
+           planning_order_.count_plans(rank) < kMaximumPlanningMoves &&
            (!is_completion || static_cast<double>(running_counts_[rank]) < completion_limit_);
          queue.pop_front()) {
       const ExtentId extent = queue.front();
@@ -308,7 +306,7 @@ void MoveScheduler::start_moves() {
       start_move(extent, *urgency);
       ++running_count;
     }
-    if (queue.empty() && planning_counts_[rank] == 0) continue;
+    if (queue.empty()) continue;
     // Less urgent extents must not take the time or the space that these need. But the clients of a
     // large cluster cause completions all the time.
     if (!is_completion) return;
@@ -324,9 +322,9 @@ void MoveScheduler::start_move(ExtentId extent, Urgency urgency) {
   }
   std::unique_ptr<RunningMove>& running = moves_[extent];
   running = std::make_unique<RunningMove>(controller_, extent, urgency, size_bytes);
+  running->ticket.emplace(planning_order_, urgency);
   running->task.spawn(run_move(extent, *running));
   ++running_counts_[urgency.rank];
-  ++planning_counts_[urgency.rank];
 }
 
 Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
@@ -343,9 +341,12 @@ Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
       result = co_await running.move.find_recovered_disks();
     }
   }
-  if (result) result = co_await running.move.plan();
-  running.is_planning = false;
-  --planning_counts_[running.move.get_urgency().rank];
+  if (result) result = co_await running.move.observe_extent();
+  if (result) {
+    co_await running.ticket->wait_for_urgent_plans();
+    result = co_await running.move.plan();
+  }
+  running.ticket.reset();
   progressed_.notify_all();
   if (result) {
     const auto deferral = deferrals_.find(extent);

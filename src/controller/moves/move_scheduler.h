@@ -2,6 +2,7 @@
 
 #include "controller/moves/extent_move.h"
 #include "controller/moves/move_candidates.h"
+#include "controller/moves/planning_order.h"
 #include "controller/moves/reachability_monitor.h"
 #include "controller/moves/rebalancer.h"
 
@@ -27,7 +28,7 @@ class MoveScheduler {
         : move(controller, extent, urgency, size_bytes) {}
 
     ExtentMove move;
-    bool is_planning = true;
+    std::optional<PlanningOrder::Ticket> ticket;
     TaskScope task;
   };
 
@@ -81,7 +82,7 @@ class MoveScheduler {
   MoveCandidates candidates_;
   Queues queues_;
   std::array<size_t, Urgency::kRankCount> running_counts_{};
-  std::array<size_t, Urgency::kRankCount> planning_counts_{};
+  PlanningOrder planning_order_;
   std::map<ExtentId, Deferral> deferrals_;
   TimePoint budget_renewal_time_;
   /// By disk index: the state that `queue_changed_disks` last saw.
