@@ -64,6 +64,7 @@ Reachability assess_reachability(ClientContext& context, const ExtentEntry& entr
   }
   const Duration persistence_time = kPersistenceFactor * std::max(threshold, tolerated_delay);
   const bool is_recurring =
+      context.connections.get_peers().is_chronically_late(connection->get_peer()) ||
       connection->get_peer().get_late_duration() >= std::max(persistence_time, kRecurrenceTimeout);
   return delay >= persistence_time || is_recurring ? Reachability::persistently_unreachable
                                                    : Reachability::unreachable;

@@ -78,6 +78,33 @@ TEST_F(StallingServerTest, StallsOfAllServersCauseNoFurtherReplacement) {
   EXPECT_LT(writes.longest_latency / 1ms, 1000);
 }
 
+TEST_F(StallingServerTest, ServerThatStallsMostOfTheTimeLosesItsWrittenExtents) {
+  run_under_load([&](VolumeClient&) -> Task<Result<void>> {
+    const DiskId disk = list_entries().front().current[0];
+    TaskScope stalls;
+    stalls.spawn(repeat_stalls(get_server(disk), 250ms, 100ms));
+    co_await sleep_for(40s);
+    EXPECT_THAT(map.get_disk_extents(disk), testing::IsEmpty());
+    writes.longest_latency = {};
+    co_await sleep_for(10s);
+    co_return {};
+  });
+  EXPECT_LT(writes.longest_latency / 1ms, 125);
+}
+
+TEST_F(StallingServerTest, ManyServersThatStallMostOfTheTimeKeepTheirExtents) {
+  run_under_load([&](VolumeClient&) -> Task<Result<void>> {
+    const std::vector<ExtentEntry> entries = list_entries();
+    TaskScope stalls;
+    for (size_t index = 0; index < kServerCount / 3; ++index) {
+      stalls.spawn(repeat_stalls(cluster.get_servers()[index], 200ms, 100ms));
+    }
+    co_await sleep_for(40s);
+    EXPECT_EQ(count_changes(entries, &ExtentEntry::current), 0);
+    co_return {};
+  });
+}
+
 TEST_F(StallingServerTest, StallsAboveTheToleratedDelayMoveNoExtentWithinTheRecurrenceTimeout) {
   run_under_load([&](VolumeClient&) -> Task<Result<void>> {
     const std::vector<ExtentEntry> entries = list_entries();

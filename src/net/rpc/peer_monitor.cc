@@ -19,6 +19,9 @@ constexpr int64_t kPingsPerInterval = 20;
 /// The interval is this fraction of the tolerated delay; see journal/small-packets.md.
 constexpr int kPingsPerTolerance = 5;
 constexpr Duration kMaximumPingInterval = 250ms;
+/// If more than one machine, and more than one in this many, is often late, the cause can be local
+/// or common, and the others could not take their extents.
+constexpr size_t kPeersPerLatePeer = 8;
 
 }  // namespace
 
@@ -47,6 +50,11 @@ void PeerMonitor::Peer::record_delay(Duration delay) {
   last_late_time_ = now;
 }
 
+void PeerMonitor::Peer::record_round_trip(Duration delay) {
+  round_trips_.record_delay(delay);
+  if (delay >= kMinimumLateDelay) late_share_.start_test();
+}
+
 Duration PeerMonitor::Peer::get_late_duration() const {
   return get_now() - kMemoryPeriod >= last_late_time_ ? Duration(0)
                                                       : last_late_time_ - first_late_time_;
@@ -72,8 +80,14 @@ Duration PeerMonitor::get_median_delay() {
 
 Duration PeerMonitor::get_tolerated_delay(const Peer& peer) {
   update_statistics();
+  if (is_chronically_late(peer)) return {};
   return std::min(kToleranceFactor * std::max(peer.get_peak_round_trip(), shared_round_trip_),
                   kMaximumToleratedDelay);
+}
+
+bool PeerMonitor::is_chronically_late(const Peer& peer) {
+  update_statistics();
+  return are_late_peers_outliers_ && peer.get_late_share().is_confirmed();
 }
 
 void PeerMonitor::update_statistics() {
@@ -82,12 +96,16 @@ void PeerMonitor::update_statistics() {
   std::vector<Duration> delays;
   Duration highest_round_trip{};
   shared_round_trip_ = {};
+  size_t late_count = 0;
   for (const auto& [name, peer] : peers_) {
     if (const std::optional<Duration> delay = peer.get_peak_delay()) delays.push_back(*delay);
+    late_count += peer.get_late_share().is_probable() ? 1 : 0;
     const Duration round_trip = peer.get_peak_round_trip();
     shared_round_trip_ = std::max(shared_round_trip_, std::min(round_trip, highest_round_trip));
     highest_round_trip = std::max(highest_round_trip, round_trip);
   }
+  are_late_peers_outliers_ = delays.size() > 2 * late_count &&
+                             (late_count == 1 || delays.size() >= kPeersPerLatePeer * late_count);
   median_delay_ = find_median_delay(delays);
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "net/rpc/late_share.h"
 #include "runtime/runtime.h"
 #include "runtime/signal.h"
 
@@ -44,7 +45,7 @@ class PeerMonitor {
     /// `delay` can be the age of a ping that is never answered.
     void record_delay(Duration delay);
     /// For a ping that was answered after `delay`.
-    void record_round_trip(Duration delay) { round_trips_.record_delay(delay); }
+    void record_round_trip(Duration delay);
     /// Returns the highest recent delay, or nothing if no call was made recently.
     std::optional<Duration> get_peak_delay() const { return delays_.get_peak(); }
     /// Its memory is longer than that of `get_peak_delay`.
@@ -52,8 +53,11 @@ class PeerMonitor {
     /// Returns the time from the first delay of kMaximumToleratedDelay or more to the latest one,
     /// if that is recent and no long interval lay between them.
     Duration get_late_duration() const;
+    LateShare& get_late_share() { return late_share_; }
+    const LateShare& get_late_share() const { return late_share_; }
 
    private:
+    LateShare late_share_;
     PeakDelay delays_;
     PeakDelay round_trips_;
     TimePoint first_late_time_ = TimePoint::min();
@@ -80,8 +84,11 @@ class PeerMonitor {
   Duration get_median_delay();
   bool is_locally_delayed() { return get_median_delay() >= kMinimumLateDelay; }
   /// Returns the delay up to which `peer` is expected to answer after all: a multiple of the
-  /// longest recent round trip to it, or to at least two machines. It is 0 on a quiet network.
+  /// longest recent round trip to it, or to at least two machines. It is 0 on a quiet network,
+  /// and for a chronically late peer.
   Duration get_tolerated_delay(const Peer& peer);
+  /// True if `peer` has been late for most of the recent time, and few other machines have.
+  bool is_chronically_late(const Peer& peer);
 
  private:
   void update_statistics();
@@ -92,6 +99,7 @@ class PeerMonitor {
   Duration median_delay_{};
   /// The second highest of the machines' peak round trips.
   Duration shared_round_trip_{};
+  bool are_late_peers_outliers_ = false;
   TimePoint expiry_time_ = TimePoint::min();
 };
 

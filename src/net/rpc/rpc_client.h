@@ -123,6 +123,8 @@ class RpcClient {
   Task<Error> detect_silence(const StreamReader& reader);
   Task<void> measure_delay();
   Buffer allocate_payload(uint64_t call_id, size_t size);
+  void send_ping();
+  void end_sample();
   void send_request(PendingCall& call);
   void send_notification(uint16_t method, Encoder message = {});
   void fail_calls(const Error& error);
@@ -153,6 +155,8 @@ class RpcClient {
   bool is_answer_due_ = false;
   /// The age of the unanswered ping. On a new connection, the greeting is the answer.
   std::optional<Duration> ping_age_;
+  /// The ping in flight is a sample of the peer's LateShare.
+  bool is_ping_sample_ = false;
   TimePoint ping_resumption_time_;
   Duration delay_{};
   Duration silence_extension_{};
