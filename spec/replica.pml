@@ -132,6 +132,7 @@ inline free_extent(d, E) {
   (OFFERS && (E) <= map_epoch && IS_SERVED(d) && CONTAINS(ACTIVE_MEMBERS(E), d) && \
    (CONTAINS(MEMBERS(view_epoch[d]), d) \
       -> (E) > view_epoch[d] && (HAS_TWO(entry[E].current & entry[view_epoch[d]].current) || \
+                                 entry[E].current == entry[view_epoch[d]].next || \
                                  !HAS_RULE(offer_keeps_majority)) \
        : (E) > view_epoch[d] || !HAS_RULE(offer_above_view)))
 

@@ -82,6 +82,23 @@ TEST_F(ReplicaRulesTest, AcceptsOfferOfCutoverOnlyIfMajorityStays) {
   });
 }
 
+TEST_F(ReplicaRulesTest, AcceptsOfferOfCutoverOfKnownTransitionThatReplacesTwoMembers) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    const DiskId disk = entry.current[0];
+    RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
+    const ExtentEntry transition = entry.start_transition({disk, DiskId{100}, DiskId{101}});
+    for (const ExtentEntry& offered : {transition, transition.cut_over()}) {
+      const Revision revision{1'000'000 + std::to_underlying(offered.epoch)};
+      EXPECT_TRUE(co_await connection.call(
+          OfferEntryRequest{{disk, extent, offered.epoch, revision}, offered}));
+    }
+    co_return {};
+  });
+}
+
 class OfferedGenerationTest : public ScriptedExtentTest {
  protected:
   /// Raises the generation, and then starts a move. No member of the returned write set learns of

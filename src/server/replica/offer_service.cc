@@ -52,9 +52,10 @@ Result<OfferEntryRequest::Response> OfferService::accept_offer(const OfferEntryR
     return make_error(ErrorCode::invalid_argument, "the entry does not name {} at epoch={}",
                       disk->id, header.epoch);
   }
-  // A former writer must still need a member that the latest writer's reads have fenced.
+  // A former writer must still need a member that the latest writer's reads have fenced. Every
+  // write of the replica's own transition needs its whole write set.
   if (const auto found = disk->replicas.find(header.extent);
-      found != disk->replicas.end() &&
+      found != disk->replicas.end() && found->second->entry.next != request.entry.current &&
       !share_majority(request.entry.current, found->second->entry.current)) {
     return make_error(ErrorCode::retry, "the cutover of extent={} has to come from the map",
                       header.extent);
