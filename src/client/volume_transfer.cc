@@ -22,11 +22,13 @@ constexpr Duration kSettlingTimeout = 10min;
 constexpr Duration kSettlingPollInterval = 200ms;
 
 Task<Result<void>> copy_chunk(Volume& source, Volume& target, PacedWriter& writer,
-                              ChangedRange chunk) {
+                              ChangedRange chunk, CopiedBlocks copied_blocks) {
   if (chunk.is_zero) co_return co_await target.write_zeroes(chunk.offset, chunk.length);
   const Buffer data = Buffer::allocate(chunk.length);
   EVAC_CO_TRY(co_await read_exactly(source, chunk.offset, data.get_span()));
-  const ChangedRanges runs = split_by_zeros(data.get_span());
+  ChangedRanges runs = split_by_zeros(data.get_span());
+  if (copied_blocks == CopiedBlocks::zeros)
+    std::erase_if(runs, std::not_fn(&ChangedRange::is_zero));
   co_return co_await run_concurrently(runs.size(), runs.size(), [&](size_t index) {
     const auto& [offset, length, is_zero] = runs[index];
     return is_zero ? target.write_zeroes(chunk.offset + offset, length)
@@ -58,14 +60,6 @@ Task<Result<void>> wait_until_settled(VolumeClient& client, VolumeRecord volume)
 Task<Result<ChangedRanges>> list_target_changes(const TransferTarget& target, Uuid base) {
   co_return subtract_ranges(EVAC_CO_TRY(co_await list_changed_ranges(*target.volume, base)),
                             target.kept_ranges);
-}
-
-/// Trims the data that `target` has received since its snapshot `base`.
-Task<Result<void>> trim_changes(const TransferTarget& target, Uuid base) {
-  ChangedRanges ranges = EVAC_CO_TRY(co_await list_target_changes(target, base));
-  std::erase_if(ranges, std::mem_fn(&ChangedRange::is_zero));
-  for (ChangedRange& range : ranges) range.is_zero = true;
-  co_return co_await copy_ranges(*target.volume, *target.volume, ranges);
 }
 
 /// Returns the ranges that an accepted loss has made unreadable in `snapshot`.
@@ -117,7 +111,7 @@ ChangedRanges split_by_zeros(std::span<const std::byte> bytes) {
 }
 
 Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRanges& ranges,
-                               const TransferProgress& progress) {
+                               const TransferProgress& progress, CopiedBlocks copied_blocks) {
   const uint64_t total_bytes = count_data_bytes(ranges);
   uint64_t copied_bytes = 0;
   PacedWriter writer(target);
@@ -131,7 +125,9 @@ Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRang
       offset = std::min(range_end, (start / chunk_size + 1) * chunk_size);
       const ChangedRange chunk{start, offset - start, range->is_zero};
       if (offset == range_end) ++range;
-      if (const Result<void> result = co_await copy_chunk(source, target, writer, chunk); !result) {
+      if (const Result<void> result =
+              co_await copy_chunk(source, target, writer, chunk, copied_blocks);
+          !result) {
         range = ranges.end();
         co_return result;
       }
@@ -198,17 +194,18 @@ Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
     append_changed_range(changes,
                          {source.get_size(), record->size_bytes - source.get_size(), true});
   }
-  for (bool is_repetition = false;; is_repetition = true) {
-    const ChangedRanges target_changes = EVAC_CO_TRY(co_await list_target_changes(target, base));
-    const ChangedRanges ranges = merge_changed_ranges(changes, target_changes, source.get_size());
-    const Result<void> result = co_await copy_ranges(source, *target.volume, ranges, progress);
-    if (result || result.error().code != ErrorCode::no_space) co_return result;
-    // The next attempt rewrites these blocks anyway, and the source can have holes in their place.
-    if (!co_await trim_changes(target, base) || is_repetition ||
-        count_data_bytes(target_changes) == 0) {
-      co_return result;
-    }
-  }
+  ChangedRanges target_changes = EVAC_CO_TRY(co_await list_target_changes(target, base));
+  const ChangedRanges ranges = merge_changed_ranges(changes, target_changes, source.get_size());
+  const Result<void> result = co_await copy_ranges(source, *target.volume, ranges, progress);
+  std::erase_if(target_changes, std::mem_fn(&ChangedRange::is_zero));
+  if (result || result.error().code != ErrorCode::no_space || target_changes.empty())
+    co_return result;
+  // Only what the source has as zeros is freed. A revert overwrites the other blocks in place, and
+  // would need new space for them after a trim.
+  EVAC_CO_TRY(co_await copy_ranges(source, *target.volume,
+                                   merge_changed_ranges({}, target_changes, source.get_size()),
+                                   nullptr, CopiedBlocks::zeros));
+  co_return co_await copy_ranges(source, *target.volume, ranges, progress);
 }
 
 Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target,

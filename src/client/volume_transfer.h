@@ -19,10 +19,13 @@ bool is_all_zeros(std::span<const std::byte> bytes);
 /// Divides `bytes`, which start at a block, into runs of blocks with and without data.
 ChangedRanges split_by_zeros(std::span<const std::byte> bytes);
 
+enum class CopiedBlocks : uint8_t { all, zeros };
+
 /// Makes the `ranges` of `target` equal to those of `source`, with many requests in progress.
 /// Blocks of zeros take no space in `target`. `progress` can be empty.
 Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRanges& ranges,
-                               const TransferProgress& progress = {});
+                               const TransferProgress& progress = {},
+                               CopiedBlocks copied_blocks = CopiedBlocks::all);
 
 /// A partial volume, and the only handle that can write to it.
 struct TransferTarget {

@@ -149,6 +149,17 @@ def test_group_with_a_new_member_can_be_promoted(sites, is_pulled):
     assert ("wednesday" in list_snapshot_names(second, "index")) == is_pulled
 
 
+def test_revert_that_does_not_fit_can_be_undone(start_cluster):
+    cluster = start_cluster(**SITE_OPTIONS)
+    first_contents = create_filled_volume(cluster, "scans", 20 * MIB)
+    cluster.run("snapshot", "create", "scans/first")
+    contents = change_volume(cluster, "scans", first_contents, list(range(320)))
+    cluster.run("snapshot", "create", "scans/second")
+    assert "full" in get_error(cluster, "volume", "revert", "scans", "first")
+    cluster.run("volume", "revert", "scans", "second", "--discard-changes")
+    assert_contents(cluster.connect("scans"), contents)
+
+
 @pytest.mark.parametrize("is_source_lost", [False, True])
 def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster, is_source_lost):
     first, second = start_cluster(**SITE_OPTIONS, disk_size="128MiB"), start_cluster(**SITE_OPTIONS)
