@@ -62,3 +62,7 @@ The test thus shows a ratio below 1.25 for a drain of an eighth of such disks. F
 
 `test_salvage_without_entries_needs_force_beside_a_missing_log_after_a_rebuild` failed once. It repeated one `disk accept-salvage` for all disks, which stops at its first error.
 One attempt had accepted the first disk while the second was being reopened, so each later attempt stopped at the first. The test now names one disk in each command; its assertions are unchanged.
+
+## Isolation of tenants
+
+`role_methods.py` permits `append_audit` to gateways, which now report the opens that they refuse. `test_rotations_introduce_and_replace_the_key` also checks `plaintext_map`.

@@ -60,6 +60,11 @@ class Volume {
   /// Completes once `get_connection_status` fails.
   virtual Task<void> wait_for_disconnection() { co_await sleep_until(TimePoint::max()); }
 
+  /// True if requests can wait for a limit of the volume.
+  virtual bool has_limit() const { return false; }
+  /// Waits for the limits in place of the next read or write of `byte_count`.
+  virtual Task<void> prepay_request(uint64_t /*byte_count*/) { co_return; }
+
   /// Returns the bytes as consecutive chunks of at most kBlockSize.
   virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;
   /// Like `read` of `destination.size()` bytes, but a chunk can be a view of its own part of

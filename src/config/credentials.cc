@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <map>
 #include <ranges>
 #include <set>
@@ -105,6 +106,25 @@ Result<void> check_role_option(const CertificateRequest& request, std::string_vi
   if (is_given == (std::ranges::count(roles, role) > 0)) return {};
   return make_error(ErrorCode::invalid_argument, "role '{}' {} {}", role,
                     is_given ? "takes no" : "needs at least one", option);
+}
+
+/// A prefix can contain another one only at a separator, where that is no accident.
+Result<void> check_prefix_overlap(const fs::path& certificate_directory, std::string_view prefix) {
+  const auto covers = [](std::string_view outer, std::string_view inner) {
+    return !outer.empty() && inner != outer && inner.starts_with(outer) &&
+           std::isalnum(static_cast<unsigned char>(outer.back())) != 0;
+  };
+  if (prefix.empty()) return {};
+  for (const std::string& name : EVAC_TRY(list_unrevoked_names(certificate_directory))) {
+    const fs::path path = get_credential_files(certificate_directory / name).certificate;
+    const std::string other = EVAC_TRY(read_certificate(path)).request.identity.volume_prefix;
+    if (!covers(prefix, other) && !covers(other, prefix)) continue;
+    return make_error(ErrorCode::conflict,
+                      "prefix='{}' overlaps prefix='{}' of name={}, so one certificate would reach "
+                      "the other's volumes; end the shorter prefix with a separator such as '-'",
+                      prefix, other, name);
+  }
+  return {};
 }
 
 }  // namespace
@@ -213,6 +233,7 @@ Result<void> issue_credentials(const fs::path& certificate_directory,
                       "{} already exists; use another name, or `evac certificates renew`",
                       directory.string());
   }
+  EVAC_TRY(check_prefix_overlap(certificate_directory, request.identity.volume_prefix));
   return create_directory_atomically(
       directory, std::bind_front(write_credentials, certificate_directory, request));
 }

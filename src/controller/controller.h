@@ -42,6 +42,8 @@ struct ControllerOptions {
   size_t snapshot_page_size = 8192;
   /// A response ends with the volume record that reaches this size.
   size_t record_page_bytes = kMiB;
+  /// The controller has credentials toward etcd, but no key to encrypt the map.
+  bool lacks_map_key = false;
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.

@@ -133,6 +133,8 @@ Task<void> release_volume(VolumePointer volume) {
 
 ResultTask<void> close_volume(evac::Volume& volume) {
   co_await volume.close();
+  // The limiter of a later client would not know that the last request has not been paid for.
+  if (volume.has_limit()) co_await volume.prepay_request(0);
   co_return {};
 }
 

@@ -3,6 +3,7 @@
 #include <bit>
 #include <ranges>
 
+#include "map/growth_charge.h"
 #include "map/incarnation.h"
 
 namespace evac {
@@ -59,7 +60,7 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
   const bool is_copied = is_copied_to_all_disks(change.key);
   if (is_copied || change.key.starts_with(kBackupPrefix) ||
       change.key.starts_with(kMonitoringPrefix) || change.key.starts_with(kReleasedNamePrefix) ||
-      change.key.starts_with(kIncarnationPrefix)) {
+      change.key.starts_with(kIncarnationPrefix) || change.key.starts_with(kGrowthChargePrefix)) {
     stored_values_[change.key] = *change.value;
   }
   if (is_copied) changes_.copied_keys.insert(change.key);

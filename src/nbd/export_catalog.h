@@ -21,6 +21,9 @@ class ExportCatalog {
   virtual Task<Result<std::vector<SnapshotRecord>>> list_base_snapshots(std::string /*path*/) {
     co_return {};
   }
+  /// Passes an open that the gateway has refused on to the audit log, without waiting.
+  virtual void record_refusal(const std::string& /*name*/, const OpenOptions& /*options*/,
+                              const Error& /*error*/) {}
   /// False once a volume that was opened under `name` has been deleted or renamed.
   virtual bool is_volume_known(const std::string& /*name*/) const { return true; }
 };

@@ -5,13 +5,17 @@
 #include "mirror/mirror_worker.h"
 #include "nbd/server.h"
 #include "protocol/client_messages.h"
+#include "protocol/monitoring_messages.h"
 #include "protocol/snapshot_messages.h"
 #include "runtime/event_loop_thread.h"
+#include "runtime/task_scope.h"
 
 namespace evac {
 namespace {
 
 constexpr size_t kMaximumDefaultThreadCount = 16;
+constexpr size_t kMaximumPendingRefusalCount = 1024;
+constexpr Duration kRefusalDeliveryTimeout = 1min;
 
 class ClusterCatalog final : public nbd::ExportCatalog {
  public:
@@ -41,11 +45,23 @@ class ClusterCatalog final : public nbd::ExportCatalog {
     std::vector<SnapshotRecord> bases;
     const auto listing =
         EVAC_CO_TRY(co_await client_.get_controllers().call(ListSnapshotsRequest{volume_name}));
-    for (const SnapshotRecord& snapshot : list_ready_snapshots(listing.volumes.at(0))) {
-      if (snapshot.name == snapshot_name) co_return bases;
-      bases.push_back(snapshot);
+    for (const VolumeRecord& volume : listing.volumes) {
+      // The name can be that of a group, whose volumes the client's certificate need not cover.
+      if (volume.name != volume_name) continue;
+      for (const SnapshotRecord& snapshot : list_ready_snapshots(volume)) {
+        if (snapshot.name == snapshot_name) co_return bases;
+        bases.push_back(snapshot);
+      }
     }
     co_return make_error(ErrorCode::not_found, "snapshot '{}' does not exist", path);
+  }
+
+  void record_refusal(const std::string& name, const OpenOptions& options,
+                      const Error& error) override {
+    if (pending_refusal_count_ == kMaximumPendingRefusalCount) return;
+    const OpenVolumeRequest request{.name = name, .is_read_only = options.is_read_only};
+    refusals_.spawn(send_refusal({options.client, std::to_underlying(OpenVolumeRequest::kMethod),
+                                  encode_value(request), error.message}));
   }
 
   bool is_volume_known(const std::string& name) const override {
@@ -53,7 +69,19 @@ class ClusterCatalog final : public nbd::ExportCatalog {
   }
 
  private:
+  Task<void> send_refusal(AppendAuditRequest request) {
+    ++pending_refusal_count_;
+    const Result<EmptyResponse> result =
+        co_await client_.get_controllers().call(request, kRefusalDeliveryTimeout);
+    --pending_refusal_count_;
+    if (result) co_return;
+    log_message(LogLevel::warning, "cannot record a refused open: name={} host={} cause={}",
+                request.client.certificate_name, request.client.host, result.error().message);
+  }
+
   VolumeClient client_;
+  size_t pending_refusal_count_ = 0;
+  TaskScope refusals_;
 };
 
 }  // namespace

@@ -92,7 +92,7 @@ Task<Result<std::string>> Negotiation::receive_export_request(ExportCatalog& cat
       case Option::go:
         if (parse_export_request(data)) {
           std::string name = parse_export_name(export_name_).volume_name;
-          const Result<void> access = authorize_export(name);
+          const Result<void> access = co_await admit_export_request(name, catalog);
           if (access) co_return name;
           EVAC_CO_TRY(co_await answer_export_request(std::unexpected(access.error())));
           break;
@@ -151,9 +151,9 @@ Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
   co_return features;
 }
 
-OpenOptions Negotiation::get_open_options(std::string host) const {
+OpenOptions Negotiation::get_open_options() const {
   const ExportName name = parse_export_name(export_name_);
-  return {.client = {identity_ ? identity_->name : "", std::move(host)},
+  return {.client = {identity_ ? identity_->name : "", host_},
           .is_read_only = name.is_read_only || is_read_only(identity_),
           .volume_uuid = name.volume_uuid,
           .token = name.token,
@@ -187,6 +187,24 @@ Result<void> Negotiation::authorize_export(std::string_view name) const {
                       identity_->role);
   }
   return check_volume_access(identity_, parse_snapshot_path(name).volume_name);
+}
+
+Task<Result<void>> Negotiation::admit_export_request(std::string name, ExportCatalog& catalog) {
+  co_await wait_for_request_rate();
+  if (const Result<void> access = authorize_export(name); !access) {
+    catalog.record_refusal(name, get_open_options(), access.error());
+    co_return access;
+  }
+  if (limits_ != nullptr && is_restricted(identity_) && option_ != Option::info && !permit_) {
+    permit_ = EVAC_CO_TRY(limits_->admit_connection(identity_->name));
+  }
+  co_return {};
+}
+
+Task<void> Negotiation::wait_for_request_rate() {
+  if (limits_ != nullptr && identity_ && identity_->role != kOperatorRole) {
+    co_await limits_->wait_for_request_rate(identity_->name);
+  }
 }
 
 Task<Result<std::string>> Negotiation::receive_option() {
@@ -226,6 +244,7 @@ bool Negotiation::parse_export_request(std::string_view data) {
 }
 
 Task<void> Negotiation::list_exports(ExportCatalog& catalog) {
+  co_await wait_for_request_rate();
   const Result<std::vector<std::string>> names = co_await catalog.list_names();
   if (!names) co_return queue_error(OptionReply::error_policy, names.error().message);
   for (const std::string& name : *names) {
@@ -265,6 +284,7 @@ Task<void> Negotiation::negotiate_meta_contexts(std::string_view data, ExportCat
       });
   if (is_bitmap_queried && !parse_snapshot_path(path).snapshot_name.empty() &&
       authorize_export(path)) {
+    co_await wait_for_request_rate();
     Result<std::vector<SnapshotRecord>> listed = co_await catalog.list_base_snapshots(path);
     if (!listed) co_return queue_error(OptionReply::error_unknown_export, listed.error().message);
     bases = *std::move(listed);

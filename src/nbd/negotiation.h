@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "nbd/client_limits.h"
 #include "nbd/export_catalog.h"
 #include "nbd/transmission.h"
 #include "nbd/wire_format.h"
@@ -18,9 +19,10 @@ namespace evac::nbd {
 class Negotiation {
  public:
   /// With `tls`, the client must start TLS first, and gets only the exports that its certificate
-  /// permits.
-  explicit Negotiation(std::unique_ptr<Stream> stream, std::optional<TlsContext> tls = {})
-      : stream_(std::move(stream)), tls_(std::move(tls)) {}
+  /// permits. `limits` is optional, and must outlive this object.
+  explicit Negotiation(std::unique_ptr<Stream> stream, std::optional<TlsContext> tls = {},
+                       std::string host = "", ClientLimits* limits = nullptr)
+      : stream_(std::move(stream)), tls_(std::move(tls)), host_(std::move(host)), limits_(limits) {}
 
   Task<Result<void>> exchange_greetings();
   /// Serves options until one needs an export to be opened, and returns the name of its volume.
@@ -30,8 +32,10 @@ class Negotiation {
   Task<Result<std::optional<SessionFeatures>>> answer_export_request(
       const Result<std::shared_ptr<Volume>>& volume);
 
-  /// How to open the volume of the pending request for a client on `host`.
-  OpenOptions get_open_options(std::string host) const;
+  /// How to open the volume of the pending request.
+  OpenOptions get_open_options() const;
+  /// False if the client's certificate has so many connections that this one gets less memory.
+  bool has_full_reservation() const { return !permit_ || permit_->has_full_reservation; }
 
   Stream& get_stream() { return *stream_; }
 
@@ -40,6 +44,10 @@ class Negotiation {
   /// Serves an option that precedes the required TLS handshake.
   Task<Result<void>> serve_plaintext_option(std::string_view data);
   Result<void> authorize_export(std::string_view name) const;
+  /// Checks the pending request against the certificate's rights and limits.
+  Task<Result<void>> admit_export_request(std::string name, ExportCatalog& catalog);
+  /// Precedes each request to a controller.
+  Task<void> wait_for_request_rate();
   /// Sets `export_name_`; returns false if `data` is malformed.
   bool parse_export_request(std::string_view data);
   Task<void> list_exports(ExportCatalog& catalog);
@@ -54,6 +62,10 @@ class Negotiation {
 
   std::unique_ptr<Stream> stream_;
   std::optional<TlsContext> tls_;
+  std::string host_;
+  ClientLimits* limits_;
+  /// Null until a restricted client has requested an export for transmission.
+  std::unique_ptr<ClientLimits::ConnectionPermit> permit_;
   /// Present once TLS has started.
   std::optional<PeerIdentity> identity_;
   std::string output_;

@@ -6,10 +6,6 @@ namespace {
 /// Connections on other threads release memory without a notification.
 constexpr Duration kBudgetPollInterval = 5ms;
 
-size_t get_shared_part(size_t used_bytes) {
-  return used_bytes - std::min(used_bytes, kReservedConnectionMemory);
-}
-
 }  // namespace
 
 bool MemoryBudget::try_acquire(size_t byte_count, size_t headroom) {
@@ -22,6 +18,11 @@ bool MemoryBudget::try_acquire(size_t byte_count, size_t headroom) {
 void MemoryBudget::release_bytes(size_t byte_count) {
   free_bytes_ += byte_count;
   if (parent_ != nullptr) parent_->free_bytes_ += byte_count;
+}
+
+bool MemoryBudget::is_scarce(size_t byte_count) const {
+  return free_bytes_ < byte_count + capacity_bytes_ / 2 ||
+         (parent_ != nullptr && parent_->is_scarce(byte_count));
 }
 
 MemoryBudget& MemoryBudget::get_share(const std::string& client_name) {
@@ -46,6 +47,15 @@ Task<RequestMemory::Permit> RequestMemory::acquire_bytes(size_t byte_count,
     co_await released_.wait_for(kBudgetPollInterval);
   }
   co_return Permit(this, {byte_count});
+}
+
+bool RequestMemory::needs_scarce_memory(size_t byte_count) const {
+  const size_t excess = get_shared_part(used_bytes_ + byte_count) - get_shared_part(used_bytes_);
+  return excess > 0 && budget_->is_scarce(excess);
+}
+
+size_t RequestMemory::get_shared_part(size_t used_bytes) const {
+  return used_bytes - std::min(used_bytes, reserved_bytes_);
 }
 
 bool RequestMemory::try_acquire(size_t byte_count) {

@@ -31,9 +31,9 @@ void limit_peer_silence(const FileDescriptor& socket) {
 /// Everything that moves between threads with a connection.
 struct Connection {
   Connection(std::unique_ptr<Stream> stream, const std::optional<TlsContext>& tls,
-             TimePoint deadline)
+             TimePoint deadline, ClientLimits& limits)
       : socket(dynamic_cast<TcpStream&>(*stream)),
-        negotiation(std::move(stream), tls),
+        negotiation(std::move(stream), tls, host, &limits),
         negotiation_deadline(deadline) {
     limit_peer_silence(socket.get_socket());
   }
@@ -103,7 +103,8 @@ class Server::Worker {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener->accept();
       tasks_.spawn(serve_connection(std::make_unique<Connection>(
-          std::move(stream), tls, get_now() + server_.negotiation_timeout_)));
+          std::move(stream), tls, get_now() + server_.negotiation_timeout_,
+          server_.client_limits_)));
     }
   }
 
@@ -155,6 +156,9 @@ class Server::Worker {
                            std::move((*selection)->write_order),
                            nullptr,
                            select_share(server_.first_write_budget_)};
+    if (!connection->negotiation.has_full_reservation()) {
+      context.reserved_memory_bytes = kMinimumConnectionMemory;
+    }
     const Result<void> result =
         co_await serve_requests(connection->negotiation.get_stream(), *(*selection)->volume,
                                 (*selection)->features, std::move(context));
@@ -189,7 +193,7 @@ class Server::Worker {
         requested_export.emplace(server_.assignment_, std::move(name));
       }
       if (requested_export->get_thread_index() != index_) co_return std::nullopt;
-      const OpenOptions options = negotiation.get_open_options(connection.host);
+      const OpenOptions options = negotiation.get_open_options();
       const auto volume = co_await catalog_->open_volume(requested_export->get_name(), options);
       // The refusal of a UUID does not mean that the name is unused.
       if (volume || (volume.error().code == ErrorCode::not_found && !options.volume_uuid)) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "nbd/client_limits.h"
 #include "nbd/connection_registry.h"
 #include "nbd/export_catalog.h"
 #include "nbd/request_memory.h"
@@ -33,6 +34,7 @@ class Server {
   Duration negotiation_timeout_;
   ConnectionRegistry* registry_;
   ThreadAssignment assignment_;
+  ClientLimits client_limits_;
   std::shared_ptr<MemoryBudget> memory_budget_ = std::make_shared<MemoryBudget>();
   /// While the controllers are down, this leaves 128 MiB of `memory_budget_` for other requests.
   std::shared_ptr<MemoryBudget> first_write_budget_ = std::make_shared<MemoryBudget>(384 * kMiB);

@@ -28,6 +28,7 @@ struct SessionContext {
   RequestTracker* request_tracker = nullptr;
   /// Limits the part of `memory_budget` that writes hold before their connection has a writer.
   std::shared_ptr<MemoryBudget> first_write_budget = std::make_shared<MemoryBudget>();
+  size_t reserved_memory_bytes = kReservedConnectionMemory;
 };
 
 /// Serves the requests of one connection concurrently, until the client disconnects (success), the

@@ -60,6 +60,8 @@ class CommitRateLimiter {
 
   /// Returns a retry hint if `peer` has exceeded the rate.
   Result<void> admit_request(const RpcPeer& peer, uint16_t method);
+  /// False if `client_name` has exceeded the rate.
+  bool try_take_token(const std::string& client_name);
 
  private:
   /// The time at which each client's token bucket is full again.

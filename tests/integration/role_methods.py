@@ -26,13 +26,13 @@ WRITER_METHODS = {
 }
 SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
-    "check_identity", "exchange_keys", "record_disk_key", "raise_fence", "append_audit",
+    "check_identity", "exchange_keys", "record_disk_key", "raise_fence",
     "prepare_block", "accept_block", "relay_table", "report_disk_checks", "record_salvage",
     "check_salvage",
     "repair_block", "get_log_state",
     "fetch_volume_records", "renew_incarnation",
 }
-SERVER_METHODS = {"watch_revocations", "report_process"}
+SERVER_METHODS = {"watch_revocations", "report_process", "append_audit"}
 CONTROLLER_METHODS = {
     "get_table", "synchronize", "list_extents", "read_inventory", "measure_volumes",
     "check_reservation", "open_recorded_disk", "resolve_extent",

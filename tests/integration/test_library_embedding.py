@@ -211,3 +211,19 @@ assert statuses == [0] * 64 and get_peak_size() - first_peak_size < 640 << 20, g
 image = ctypes.create_string_buffer(len(data))
 assert library.evac_read(volume, ctypes.c_uint64(0), image, length) == 0 and image.raw == data
 """)
+
+
+def test_clients_that_read_once_stay_within_the_volume_limit(module_cluster, flags):
+    name = f"limited-{flags}"
+    module_cluster.create_volume(name, "1MiB")
+    module_cluster.run("volume", "limit", name, "--bandwidth=2MiB")
+    run_script(module_cluster.directory, flags, f"""
+import time
+start_time, buffer = time.monotonic(), ctypes.create_string_buffer(1 << 20)
+for _ in range(4):
+    assert open_client() == 0 and open_volume(b"{name}") == 0
+    assert library.evac_read(volume, ctypes.c_uint64(0), buffer, ctypes.c_size_t(1 << 20)) == 0
+    library.evac_close_volume(volume)
+    library.evac_close_client(client)
+assert time.monotonic() - start_time >= 1.5
+""")

@@ -1,5 +1,6 @@
 """What the system disk of a machine that runs only etcd reveals, and the keys that prevent it."""
 
+import json
 import shutil
 
 from harness.polling import wait_until
@@ -52,6 +53,8 @@ def test_rotations_introduce_and_replace_the_key(start_cluster):
         names.add(name := f"created-in-step-{index}")
         cluster.run("volume", "create", name, "--size", "1MiB")
         assert is_in_etcd_log(cluster, name) == (index == 0)
+        status = json.loads(cluster.run("status", "--json", expected_status=None).stdout)
+        assert any(check["code"] == "plaintext_map" for check in status["checks"]) == (index == 0)
         assert list_volume_names(cluster) == names
 
 

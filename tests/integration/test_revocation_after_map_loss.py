@@ -1,10 +1,13 @@
 """Revocations in a controller that has lost both etcd and its data directory."""
 
+import contextlib
+
 import pytest
 
 from harness.polling import wait_until
 from background import try_json_command
 from data_directories import empty_data_directory, restore_snapshot, save_snapshot
+from role_methods import METHODS
 from test_map_recovery import start_processes, wait_for_check
 from test_revocation import connect_rpc, issue_credentials
 from test_revocation_spread import is_refused, replace_controller_machines
@@ -77,6 +80,34 @@ def test_restored_controller_runs_no_command_before_a_server_reports(start_clust
     start_processes(cluster, servers)
     cluster.run("map", "reconcile")
     assert is_refused(cluster, "controller-0", revoked)
+
+
+def test_rolled_back_map_waits_for_three_servers(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3)
+    revoked = issue_credentials(cluster, "operator", "former")
+    names = cluster.list_process_names("etcd") + cluster.list_process_names("controller")
+    for name in names:
+        save_snapshot(cluster, name)
+    cluster.create_volume("later", "1MiB")
+    cluster.connect("later").pwrite(bytes([1]) * 512, 0)
+    servers = cluster.list_process_names("storage")
+    cluster.kill_processes(servers[0])
+    cluster.run("certificates", "revoke", "former", expected_status=None)
+    cluster.kill_processes(*servers[1:], *names)
+    for name in names:
+        restore_snapshot(cluster, name)
+    start_processes(cluster, [*names, servers[0]])
+
+    def is_waiting():
+        with contextlib.suppress(OSError):
+            connection = connect_rpc(cluster, "controller-0", revoked)
+            connection.call(METHODS["list_audit"])
+            return b"1 of 3 required storage servers have reported" in connection.last_body
+        return False
+
+    wait_until(is_waiting, "the evidence of the rollback")
+    start_processes(cluster, servers[1:])
+    wait_until(lambda: is_refused(cluster, "controller-0", revoked), "a refusal")
 
 
 def test_revocation_that_a_rebuild_has_missed_returns_to_the_map(start_cluster):

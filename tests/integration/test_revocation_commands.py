@@ -47,6 +47,17 @@ def test_renewal_skips_a_revocation_that_only_the_cluster_records(cluster, tmp_p
     assert "operator" in names and "alice" not in names
 
 
+def test_forced_rotation_skips_a_revocation_that_only_the_cluster_records(cluster, tmp_path):
+    certificate = issue_credentials(cluster, "operator", "alice") / "client-cert.pem"
+    revoked_text = certificate.read_text()
+    revoke_without_directory(cluster, certificate, tmp_path)
+    cluster.run("certificates", "rotate", "trust")
+    cluster.stop_all()
+    cluster.start_all()
+    cluster.run("certificates", "rotate", "reissue", "--force")
+    assert certificate.read_text() == revoked_text
+
+
 def test_revoked_credentials_are_renewed_only_by_name(cluster, tmp_path):
     paths = [
         issue_credentials(cluster, "operator", name) / "client-cert.pem"

@@ -18,7 +18,7 @@ from data_directories import empty_data_directory, get_data_directory
 from role_methods import METHODS
 from rpc_connection import (
     ERROR_KIND, HEADER_FORMAT, HEADER_SIZE, INVALID_ARGUMENT, KEEPALIVE_KIND, RESPONSE_KIND, RETRY,
-    SUCCESS, compute_crc32c, encode_fields, split_address,
+    SUCCESS, compute_crc32c, encode_fields, is_listening, split_address,
 )
 from test_revocation import connect_nbd, connect_rpc, issue_credentials
 
@@ -132,6 +132,20 @@ def test_server_cannot_revoke_certificate_while_map_is_intact(cluster):
     serials_field = (0, 2, encode_fields(1, serial))
     assert connection.call(METHODS["watch_revocations"], True, 0, *serials_field) == SUCCESS
     connect_rpc(cluster, "controller-0", credentials.parent / "operator")
+
+
+def test_one_server_cannot_revoke_certificate_at_controller_without_etcd(cluster, base_port):
+    victim = issue_credentials(cluster, "operator", "victim")
+    rows = cluster.run_json("certificates", "list", "--cluster", victim)
+    serial = next(row["serial"] for row in rows if row["name"] == "victim")
+    servers = [issue_credentials(cluster, "storage", name) for name in ("stolen", "second")]
+    restart_without_etcd(cluster, "controller-0", base_port)
+    wait_until(lambda: is_listening(cluster.get_process("controller-0")["address"]), "a listener")
+    fields = (True, 0, 0, 2, encode_fields(1, serial))
+    for credentials, expected in ((servers[0], False), (servers[0], False), (servers[1], True)):
+        connection = connect_rpc(cluster, "controller-0", credentials)
+        assert connection.call(METHODS["watch_revocations"], *fields) == SUCCESS
+        assert is_refused(cluster, "controller-0", victim) == expected
 
 
 def test_revoke_names_stopped_gateway_and_controller(cluster):

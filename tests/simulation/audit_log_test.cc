@@ -74,6 +74,36 @@ TEST_F(AuditLogTest, KeepsTheLatestRecordsAndNoOpenDisplacesACommand) {
   });
 }
 
+TEST_F(AuditLogTest, TenantDisplacesOnlyItsOwnRecords) {
+  run_controllers([](LoggingController& first, LoggingController& second) -> Task<void> {
+    const auto append_command = [&](const std::string& tenant, size_t index) {
+      first.log.append_record(
+          AuditClass::command,
+          {.time = get_wall_time(), .client = tenant, .action = tenant, .request_hash = index},
+          tenant);
+    };
+    first.append_request(AuditClass::command, "purge");
+    co_await sleep_for(1s);
+    append_command("beta", 0);
+    for (size_t index = 0; index < 5 * kRecordLimit; ++index) {
+      co_await sleep_for(10ms);
+      append_command("acme", index);
+    }
+    co_await sleep_for(1s);
+    std::vector<std::string> outcomes = second.list_outcomes();
+    EXPECT_EQ(outcomes.size(), kRecordLimit);
+    std::erase(outcomes, "acme");
+    EXPECT_THAT(outcomes, ElementsAre("purge", "beta"));
+
+    for (size_t index = 0; index < kRecordLimit; ++index) {
+      co_await sleep_for(10ms);
+      first.append_request(AuditClass::command, fmt::format("drain {}", index));
+    }
+    co_await sleep_for(1s);
+    EXPECT_EQ(std::ranges::count(second.list_outcomes(), "acme"), kRecordLimit / 2 - 1);
+  });
+}
+
 TEST_F(AuditLogTest, MergesTheAttemptsOfARequestButNotARepeatedCommand) {
   run_controllers([](LoggingController& first, LoggingController& second) -> Task<void> {
     for (const char* action : {"drain", "undrain", "drain"}) {

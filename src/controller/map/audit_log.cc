@@ -1,5 +1,9 @@
 #include "controller/map/audit_log.h"
 
+#include <deque>
+#include <ranges>
+
+#include "base/checksum.h"
 #include "base/log.h"
 
 namespace evac {
@@ -14,6 +18,7 @@ constexpr size_t kMaximumNameSize = 256;
 constexpr size_t kMaximumTextSize = 1024;
 /// Each record can displace an old one.
 constexpr size_t kRecordsPerTransaction = Transaction::kMaximumSize / 2;
+constexpr char kTenantMarker = '@';
 constexpr std::array kClasses = {AuditClass::command, AuditClass::access};
 
 std::string make_key_prefix(AuditClass audit_class) {
@@ -32,13 +37,44 @@ void truncate_record(AuditRecord& record) {
 }
 
 /// Unless `is_unique`, the repetitions within a minute have equal keys, on all controllers.
-std::string make_key(AuditClass audit_class, const AuditRecord& record, bool is_unique) {
+std::string make_key(AuditClass audit_class, const AuditRecord& record, bool is_unique,
+                     std::string_view tenant) {
   const WallTime key_time =
       is_unique ? record.time : std::chrono::floor<std::chrono::minutes>(record.time);
-  return fmt::format("{}{:016x}{:016x}{:d}", make_key_prefix(audit_class),
-                     key_time.time_since_epoch().count(),
-                     record.request_hash ^ std::hash<std::string>()(record.client),
-                     is_unique || record.error.empty());
+  return fmt::format(
+      "{}{:016x}{:016x}{:d}{}", make_key_prefix(audit_class), key_time.time_since_epoch().count(),
+      record.request_hash ^ std::hash<std::string>()(record.client),
+      is_unique || record.error.empty(),
+      tenant.empty() ? ""
+                     : fmt::format("{}{:08x}", kTenantMarker,
+                                   compute_crc32c(std::as_bytes(std::span(tenant)))));
+}
+
+/// Returns the hash of the tenant's name, or the empty string.
+std::string_view get_tenant_suffix(std::string_view key) {
+  return key.substr(std::min(key.rfind(kTenantMarker), key.size()));
+}
+
+/// Returns the `count` of the sorted `keys` that new records displace.
+std::vector<std::string_view> select_displaced_keys(const std::vector<std::string_view>& keys,
+                                                    size_t count, size_t maximum_tenant_count) {
+  std::map<std::string_view, std::deque<std::string_view>> keys_by_tenant;
+  for (const std::string_view key : keys) keys_by_tenant[get_tenant_suffix(key)].push_back(key);
+  std::deque<std::string_view> other_keys = std::move(keys_by_tenant[""]);
+  keys_by_tenant.erase("");
+  size_t tenant_count = keys.size() - other_keys.size();
+  std::vector<std::string_view> displaced;
+  while (displaced.size() < std::min(count, keys.size())) {
+    auto tenants = std::views::values(keys_by_tenant);
+    std::deque<std::string_view>* source = &other_keys;
+    if (tenant_count > maximum_tenant_count || other_keys.empty()) {
+      source = &*std::ranges::max_element(tenants, {}, std::ranges::size);
+      --tenant_count;
+    }
+    displaced.push_back(source->front());
+    source->pop_front();
+  }
+  return displaced;
 }
 
 std::string format_request(const AuditRecord& record) {
@@ -57,35 +93,37 @@ AuditLog::AuditLog(MapCache& cache, size_t maximum_record_count,
 void AuditLog::enqueue_record(AuditClass audit_class, const std::string& key,
                               const AuditRecord& record) {
   auto& queue = get_queue(audit_class);
-  if (queue.size() >= maximum_record_count_ && !queue.contains(key)) return;
+  if (queue.size() >= maximum_record_count_ / (get_tenant_suffix(key).empty() ? 1 : 2) &&
+      !queue.contains(key))
+    return;
   queue[key] = encode_record(key, record).value;
   appended_.notify_all();
 }
 
-void AuditLog::begin_command(AuditRecord record) {
+void AuditLog::begin_command(AuditRecord record, std::string_view tenant) {
   truncate_record(record);
   log_message(LogLevel::info, "command started: {}", format_request(record));
   record.error = AuditRecord::kUnknownOutcome;
-  enqueue_record(AuditClass::command, make_key(AuditClass::command, record, true), record);
+  enqueue_record(AuditClass::command, make_key(AuditClass::command, record, true, tenant), record);
 }
 
-void AuditLog::end_command(AuditClass audit_class, AuditRecord record) {
+void AuditLog::end_command(AuditClass audit_class, AuditRecord record, std::string_view tenant) {
   truncate_record(record);
   if (!record.error.empty()) {
     // A failure has another key. The retries during an outage of the map must not fill the queue.
     auto& queue = get_queue(AuditClass::command);
-    const std::string key = make_key(AuditClass::command, record, true);
+    const std::string key = make_key(AuditClass::command, record, true, tenant);
     queue[key].reset();
     if (is_failing_ && cache_.get_state().find_stored_value(key) == nullptr) queue.erase(key);
     appended_.notify_all();
   }
-  append_record(audit_class, std::move(record));
+  append_record(audit_class, std::move(record), tenant);
 }
 
-void AuditLog::append_record(AuditClass audit_class, AuditRecord record) {
+void AuditLog::append_record(AuditClass audit_class, AuditRecord record, std::string_view tenant) {
   truncate_record(record);
   const bool is_unique = audit_class == AuditClass::command && record.error.empty();
-  const std::string key = make_key(audit_class, record, is_unique);
+  const std::string key = make_key(audit_class, record, is_unique, tenant);
   if (!is_unique && (get_queue(audit_class).contains(key) ||
                      cache_.get_state().find_stored_value(key) != nullptr)) {
     return;
@@ -146,10 +184,15 @@ std::vector<KeyValue> AuditLog::list_changes(AuditClass audit_class, const MapSt
     if (change.value) ++record_count;
     if (state.find_stored_value(change.key) != nullptr) --record_count;
   }
+  if (record_count <= maximum_record_count_) return changes;
+  std::vector<std::string_view> keys;
   for (const auto& [key, value] : stored) {
-    if (record_count-- <= maximum_record_count_) break;
-    if (changes.size() == Transaction::kMaximumSize) break;
-    if (!queue.contains(key)) changes.push_back({key});
+    if (!queue.contains(key)) keys.push_back(key);
+  }
+  const size_t count =
+      std::min(record_count - maximum_record_count_, Transaction::kMaximumSize - changes.size());
+  for (const std::string_view key : select_displaced_keys(keys, count, maximum_record_count_ / 2)) {
+    changes.push_back({std::string(key)});
   }
   return changes;
 }

@@ -15,6 +15,9 @@ using AuditQueues = std::array<std::map<std::string, std::optional<std::string>>
 
 /// Keeps the latest audit records in the map, one in each key. Records wait in memory while the map
 /// cannot change, and are also written to the process's log.
+///
+/// A `tenant` is the name of a certificate that must not displace the records of others. While the
+/// tenants have over half of a full class, the one with the most records loses its oldest.
 class AuditLog {
  public:
   /// Of each class, in the map and again in memory.
@@ -25,10 +28,10 @@ class AuditLog {
                     std::shared_ptr<AuditQueues> queues = std::make_shared<AuditQueues>());
 
   /// Appends `record` with an unknown outcome, until `end_command` replaces it.
-  void begin_command(AuditRecord record);
-  void end_command(AuditClass audit_class, AuditRecord record);
+  void begin_command(AuditRecord record, std::string_view tenant = {});
+  void end_command(AuditClass audit_class, AuditRecord record, std::string_view tenant = {});
   /// Repetitions within a minute are dropped, except those of a successful command.
-  void append_record(AuditClass audit_class, AuditRecord record);
+  void append_record(AuditClass audit_class, AuditRecord record, std::string_view tenant = {});
   /// Waits until the commands appended so far are in the map, unless a commit fails.
   Task<void> wait_for_commands();
   /// Oldest first. The retries of a request appear once, with the outcome of the last one, or

@@ -6,6 +6,19 @@
 #include "protocol/invocation_id.h"
 
 namespace evac {
+namespace {
+
+/// Returns the `tenant` of AuditLog. A gateway sends the requests of its clients, whose roles it
+/// does not name.
+std::string get_tenant_name(const RpcPeer& peer, const AuditRecord& record) {
+  if (!peer.identity || peer.identity->role == kOperatorRole ||
+      peer.identity->role == kStorageRole || peer.identity->role == kControllerRole) {
+    return "";
+  }
+  return record.client.substr(0, record.client.rfind('@'));
+}
+
+}  // namespace
 
 AuditService::AuditService(ControllerState& controller, RpcServer& server,
                            std::shared_ptr<AuditQueues> queues)
@@ -41,10 +54,15 @@ Task<Result<Encoder>> AuditService::record_request(AuditClass audit_class, const
                                                    const RpcServer::Peer& peer,
                                                    Task<Result<Encoder>> handling) {
   AuditRecord record = make_record(*peer, frame.method, frame.body);
+  const std::string tenant = get_tenant_name(*peer, record);
+  // Only the holds that each pull of a mirror moves have no invocation.
+  if (Method{frame.method} == Method::hold_snapshots && record.invocation_id != 0) {
+    audit_class = AuditClass::command;
+  }
   const bool is_command =
       audit_class == AuditClass::command && check_method_access(*peer, frame.method);
   if (is_command) {
-    log_.begin_command(record);
+    log_.begin_command(record, tenant);
     co_await log_.wait_for_commands();
   }
   Result<Encoder> response = co_await handling;
@@ -62,10 +80,10 @@ Task<Result<Encoder>> AuditService::record_request(AuditClass audit_class, const
     record.error = decision.refusal;
   }
   if (is_command) {
-    log_.end_command(audit_class, std::move(record));
+    log_.end_command(audit_class, std::move(record), tenant);
     co_await log_.wait_for_commands();
   } else {
-    log_.append_record(audit_class, std::move(record));
+    log_.append_record(audit_class, std::move(record), tenant);
   }
   co_return response;
 }
@@ -74,7 +92,9 @@ Task<Result<EmptyResponse>> AuditService::append_audit(const AppendAuditRequest&
                                                        const RpcServer::Peer& peer) {
   AuditRecord record = make_record(*peer, request.method, request.body, request.client);
   record.error = request.error;
-  log_.append_record(AuditClass::command, std::move(record));
+  const std::string tenant = get_tenant_name(*peer, record);
+  const bool is_open = Method{request.method} == Method::open_volume;
+  log_.append_record(is_open ? AuditClass::access : AuditClass::command, std::move(record), tenant);
   co_return EmptyResponse{};
 }
 

@@ -6,6 +6,7 @@
 #include "map/snapshots.h"
 #include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
+#include "protocol/session_concealment.h"
 
 namespace evac {
 namespace {
@@ -122,8 +123,8 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
                          request.name);
   }
   co_return OpenVolumeRequest::Response{
-      *state.get_cluster(), *volume, state.get_revision(), is_read_only_open,
-      names_.resolve_owner_name(*volume, *peer, request.client, {})};
+      *state.get_cluster(), conceal_sessions(*volume, peer->identity), state.get_revision(),
+      is_read_only_open, names_.resolve_owner_name(*volume, *peer, request.client, {})};
 }
 
 Task<Result<SessionResponse>> OwnershipService::commit_event(const SessionHeader& header,
@@ -154,7 +155,7 @@ Task<Result<SessionResponse>> OwnershipService::commit_admitted_event(const Sess
       transaction.changes.push_back(encode_event(
           "owned", DiskId::none, fmt::format("{} took volume '{}'", client, volume.name)));
     }
-    response.volume = volume;
+    response.volume = conceal_sessions(volume, peer.identity);
     return {};
   };
   response.revision =
@@ -282,7 +283,7 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
     std::optional<VolumeRecord>& record = response.volumes.emplace_back();
     if (volume != nullptr && volume->state == VolumeState::ready &&
         check_volume_access(peer->identity, volume->name)) {
-      record = omit_snapshot_details(*volume);
+      record = conceal_sessions(omit_snapshot_details(*volume), peer->identity);
       challenger_.answer_challenge(*volume, report_time);
     }
   }

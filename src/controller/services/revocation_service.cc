@@ -151,10 +151,22 @@ Result<void> RevocationService::check_tls() const {
   return make_error(ErrorCode::invalid_argument, "the cluster does not use TLS");
 }
 
-Task<bool> RevocationService::is_map_authoritative() {
-  if (!controller_.cache.is_fresh()) co_return false;
-  if (!co_await controller_.prepare_read()) co_return false;
+Task<Result<bool>> RevocationService::is_map_authoritative() {
+  if (!controller_.cache.is_fresh()) co_return make_error(ErrorCode::retry, "etcd is unreachable");
+  EVAC_CO_TRY(co_await controller_.prepare_read());
   co_return is_established(controller_.get_map()) && controller_.check_reconciled();
+}
+
+std::vector<std::string> RevocationService::corroborate_serials(
+    const std::string& server, const std::vector<std::string>& serials) {
+  named_serials_.erase(server);
+  std::vector<std::string> corroborated;
+  std::ranges::copy_if(serials, std::back_inserter(corroborated), [&](const std::string& serial) {
+    return std::ranges::any_of(named_serials_,
+                               [&](const auto& other) { return other.second.contains(serial); });
+  });
+  named_serials_[server] = {serials.begin(), serials.end()};
+  return corroborated;
 }
 
 Result<void> RevocationService::check_operator(const RpcPeer& peer, uint16_t method) const {
@@ -164,7 +176,9 @@ Result<void> RevocationService::check_operator(const RpcPeer& peer, uint16_t met
                           Method{method} != Method::list_disks;
   // One or two servers can have missed a revocation, but `evac disk fail` must work beside the last
   // server of an established map. That map can be rolled back until the servers confirm it.
-  const bool is_map_established = is_established(controller_.get_map());
+  // Once one of them shows that it was, it counts as lost.
+  const bool is_map_established =
+      is_established(controller_.get_map()) && controller_.check_reconciled();
   const size_t required_count = is_map_established ? 1 : kReplicaCount;
   if (!is_command || !peer.identity || peer.identity->role != kOperatorRole ||
       reporting_servers_.size() >= required_count ||
@@ -182,7 +196,7 @@ Result<void> RevocationService::check_operator(const RpcPeer& peer, uint16_t met
 Task<Result<void>> RevocationService::check_key_source(const ExchangeKeysRequest& request) {
   if (!has_other_revocations(request, options_)) co_return {};
   // The sender can know serials that the map has never held, such as those of a former cluster.
-  const bool is_authoritative = co_await is_map_authoritative();
+  const bool is_authoritative = (co_await is_map_authoritative()).value_or(false);
   const MapState& state = controller_.get_map();
   const auto [timeline, revision] = request.position;
   if (is_authoritative && revision != Revision::none && revision <= state.get_revision() &&
@@ -213,9 +227,16 @@ Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocat
   std::erase_if(serials, [&](const std::string& serial) {
     return !is_valid_serial(serial) || options_.certificates->is_revoked(serial);
   });
-  // While the map can tell, a stolen storage certificate must not revoke others.
-  if (role == kStorageRole && !serials.empty() && !co_await is_map_authoritative()) {
-    co_await store_revocations(std::exchange(serials, {}));
+  // While the map can tell, a stolen storage certificate must not revoke others. Without etcd,
+  // it is unknown whether the map can, and a revocation is permanent.
+  if (role == kStorageRole && !serials.empty()) {
+    const Result<bool> is_authoritative = co_await is_map_authoritative();
+    if (!is_authoritative) {
+      std::vector<std::string> corroborated = corroborate_serials(certificate_name, serials);
+      if (!corroborated.empty()) co_await store_revocations(std::move(corroborated));
+    } else if (!*is_authoritative) {
+      co_await store_revocations(std::exchange(serials, {}));
+    }
   }
   if (role == kStorageRole && serials.empty() &&
       (!request.serials.empty() ||

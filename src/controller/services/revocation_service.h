@@ -46,8 +46,11 @@ class RevocationService {
   Task<void> store_revocations(std::vector<std::string> serials = {});
   /// Writes the revoked serials that the map lacks to etcd, whose members can have lost them too.
   Task<void> publish_missing_serials();
-  /// False if etcd does not confirm the map, or if it may have replaced a lost one.
-  Task<bool> is_map_authoritative();
+  /// False if the map may have replaced a lost one. Fails if etcd does not confirm the map.
+  Task<Result<bool>> is_map_authoritative();
+  /// Records the `serials` that `server` names, and returns those that another one names too.
+  std::vector<std::string> corroborate_serials(const std::string& server,
+                                               const std::vector<std::string>& serials);
   const std::vector<std::string>& list_witnesses();
   std::vector<std::string> list_unconfirmed_names(const RevokeCertificatesRequest& request) const;
 
@@ -60,6 +63,8 @@ class RevocationService {
   std::map<std::pair<std::string, std::string>, Follower> followers_;
   /// The certificate names of the storage servers that have sent their revocations.
   std::set<std::string> reporting_servers_;
+  /// By certificate name: the unknown serials of a storage server's latest request without etcd.
+  std::map<std::string, std::set<std::string>> named_serials_;
   /// Cached, because their selection visits every disk.
   std::vector<std::string> witnesses_;
   TimePoint witness_expiry_time_;

@@ -53,6 +53,12 @@ Task<Result<ClusterStatus>> StatusService::get_status(const GetStatusRequest& re
     co_return std::unexpected(controller_.fleet.describe_missing_heartbeats());
   }
   add_health_checks(status, run_process_checks(processes_));
+  if (options_.lacks_map_key) {
+    add_health_checks(
+        status, {{"plaintext_map", CheckSeverity::info,
+                  "The map is not encrypted, so etcd's files have the names of volumes and owners",
+                  "Take the three steps of `evac certificates rotate`, which add a key."}});
+  }
   if (controller_.get_map().is_upgrade_pending()) {
     // The other checks would report the absence of a leader and of heartbeats as faults.
     std::erase_if(status.checks,

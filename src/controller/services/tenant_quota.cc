@@ -2,6 +2,7 @@
 
 #include "config/units.h"
 #include "controller/map/map_cache.h"
+#include "map/growth_charge.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -10,9 +11,13 @@ namespace {
 /// One key serves all tenants, because prefixes can overlap.
 constexpr std::string_view kQuotaFenceKey = "quota_fence";
 
-/// A growth raises the reservation before the size.
-uint64_t get_charged_bytes(const VolumeRecord& volume) {
-  return std::max(volume.size_bytes, volume.reserved_bytes);
+/// A growth creates the extents and raises the reservation before the size.
+uint64_t get_charged_bytes(const MapState& state, const VolumeRecord& volume) {
+  const std::string* value = state.find_stored_value(make_growth_charge_key(volume.id));
+  const GrowthCharge charge = value != nullptr
+                                  ? decode_record<GrowthCharge>(*value).value_or(GrowthCharge())
+                                  : GrowthCharge();
+  return std::max({volume.size_bytes, volume.reserved_bytes, charge.size_bytes});
 }
 
 }  // namespace
@@ -23,7 +28,7 @@ Result<void> check_quota(const MapState& state, const RpcPeer& peer, const Volum
   EVAC_TRY(check_volume_access(peer.identity, volume.name));
   const VolumeRecord* stored = state.find_volume(volume.id);
   // The repetition of a request succeeds, also above a quota that was lowered.
-  if (stored != nullptr && size_bytes <= get_charged_bytes(*stored)) return {};
+  if (stored != nullptr && size_bytes <= get_charged_bytes(state, *stored)) return {};
   const PeerIdentity& identity = *peer.identity;
   uint64_t other_bytes = 0;
   uint64_t trashed_bytes = 0;
@@ -33,8 +38,9 @@ Result<void> check_quota(const MapState& state, const RpcPeer& peer, const Volum
         !other.name.starts_with(identity.volume_prefix))
       continue;
     ++other_count;
-    other_bytes += get_charged_bytes(other);
-    if (other.state == VolumeState::trashed) trashed_bytes += get_charged_bytes(other);
+    const uint64_t charged_bytes = get_charged_bytes(state, other);
+    other_bytes += charged_bytes;
+    if (other.state == VolumeState::trashed) trashed_bytes += charged_bytes;
   }
   if (stored == nullptr && other_count >= kMaximumTenantVolumeCount) {
     return make_error(ErrorCode::permission_denied,
@@ -44,7 +50,7 @@ Result<void> check_quota(const MapState& state, const RpcPeer& peer, const Volum
   if (size_bytes <= identity.quota_bytes - std::min(other_bytes, identity.quota_bytes)) return {};
   return make_error(ErrorCode::permission_denied,
                     "size={} exceeds the quota={} of name={}: the other volumes with prefix='{}' "
-                    "have {}, of which {} is in the trash",
+                    "have or are growing to {}, of which {} is in the trash",
                     format_exact_size(size_bytes), format_exact_size(identity.quota_bytes),
                     identity.name, identity.volume_prefix, format_size(other_bytes),
                     format_size(trashed_bytes));
@@ -56,6 +62,29 @@ Result<void> enforce_quota(Transaction& transaction, const MapState& state, cons
   EVAC_TRY(check_quota(state, peer, volume, size_bytes));
   add_guarded_change(transaction, state, encode_record(kQuotaFenceKey, get_random().draw_uuid()));
   return {};
+}
+
+Result<void> charge_growth(Transaction& transaction, const MapState& state, const RpcPeer& peer,
+                           const VolumeRecord& volume, uint64_t size_bytes) {
+  if (!is_provisioner(peer.identity) || size_bytes <= get_charged_bytes(state, volume)) return {};
+  EVAC_TRY(enforce_quota(transaction, state, peer, volume, size_bytes));
+  add_guarded_change(
+      transaction, state,
+      encode_record(make_growth_charge_key(volume.id), GrowthCharge{volume.id, size_bytes}));
+  return {};
+}
+
+Transaction list_ended_charges(const MapState& state) {
+  Transaction transaction;
+  for (const auto& [key, value] : state.list_stored_values(std::string(kGrowthChargePrefix))) {
+    if (transaction.changes.size() == Transaction::kMaximumSize) break;
+    const GrowthCharge charge = decode_record<GrowthCharge>(value).value_or(GrowthCharge());
+    const VolumeRecord* volume = state.find_volume(charge.volume);
+    if (volume == nullptr || volume->size_bytes >= charge.size_bytes) {
+      add_guarded_change(transaction, state, {key});
+    }
+  }
+  return transaction;
 }
 
 }  // namespace evac

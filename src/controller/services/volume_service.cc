@@ -17,6 +17,7 @@
 #include "map/names.h"
 #include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
+#include "protocol/session_concealment.h"
 
 namespace evac {
 namespace {
@@ -212,7 +213,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
     co_return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
   }
   EVAC_CO_TRY(co_await confirm_stored_change(controller_, id));
-  co_return volume;
+  co_return conceal_sessions(*std::move(volume), peer->identity);
 }
 
 Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& request,
@@ -248,6 +249,14 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
     EVAC_CO_TRY(
         check_total_space(controller_.fleet, volume, request.size_bytes - volume.reserved_bytes));
   }
+  if (is_provisioner(peer->identity)) {
+    EVAC_CO_TRY(co_await extensions_.update(
+        bind_to_peer(peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          return charge_growth(transaction, state, *peer,
+                               EVAC_TRY(find_live_volume(state, request.volume, request.reference)),
+                               request.size_bytes);
+        })));
+  }
   const VolumeRecord grown = EVAC_CO_TRY(
       co_await extend_volume(request.volume, request.reference, request.size_bytes, false, peer));
   // An open without controllers takes the size from the members of the first extent.
@@ -258,7 +267,7 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
     }
   }
   EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
-  co_return grown;
+  co_return conceal_sessions(grown, peer->identity);
 }
 
 Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequest& request,
@@ -393,6 +402,11 @@ Task<void> VolumeService::collect_garbage() {
   while (true) {
     co_await sleep_for(kGarbageInterval);
     co_await erase_released_names(controller_);
+    if (const Transaction ended = list_ended_charges(controller_.get_map());
+        !ended.changes.empty()) {
+      // The next interval repeats a failed commit.
+      std::ignore = co_await controller_.cache.commit(ended);
+    }
     for (const auto& [id, announcement] : std::exchange(announcements, {})) {
       co_await withdraw_growth(controller_, id, announcement);
     }

@@ -6,6 +6,7 @@
 #include "map/snapshot_creation.h"
 #include "map/snapshots.h"
 #include "protocol/access.h"
+#include "protocol/session_concealment.h"
 
 namespace evac {
 
@@ -38,7 +39,7 @@ LayerUpdate LayerService::collect_update(const WatchLayersRequest& request,
     const VolumeRecord& volume = *state.find_volume(id);
     if (state.make_condition(make_volume_key(id)).revision > request.revision &&
         check_volume_access(peer.identity, volume.name)) {
-      update.volumes.push_back(omit_snapshot_details(volume));
+      update.volumes.push_back(conceal_sessions(omit_snapshot_details(volume), peer.identity));
     }
   }
   return update;
@@ -78,9 +79,9 @@ Task<Result<LayerUpdate>> LayerService::report_layer(const ReportLayerRequest& r
         return {};
       }));
   const MapState& state = controller_.get_map();
-  co_return LayerUpdate{
-      {omit_snapshot_details(EVAC_CO_TRY(find_ready_volume(state, request.volume)))},
-      state.get_revision()};
+  const VolumeRecord volume = EVAC_CO_TRY(find_ready_volume(state, request.volume));
+  co_return LayerUpdate{{conceal_sessions(omit_snapshot_details(volume), peer->identity)},
+                        state.get_revision()};
 }
 
 }  // namespace evac

@@ -7,6 +7,7 @@
 #include "map/cluster_time.h"
 #include "map/snapshots.h"
 #include "protocol/access.h"
+#include "protocol/session_concealment.h"
 #include "protocol/volume_paging.h"
 
 namespace evac {
@@ -71,6 +72,9 @@ Task<Result<ListSnapshotsRequest::Response>> SnapshotService::list_snapshots(
       EVAC_CO_TRY(check_volume_access(peer->identity, volumes ? "" : request.target));
     }
     response.volumes = EVAC_CO_TRY(std::move(volumes));
+  }
+  for (VolumeRecord& volume : response.volumes) {
+    volume = conceal_sessions(std::move(volume), peer->identity);
   }
   std::ranges::sort(response.volumes, {}, &VolumeRecord::name);
   co_return response;

@@ -30,6 +30,8 @@ class SpaceAccount::Reservation final : public SpaceControl::Reservation {
     ledger_->remaining_counts.erase(entry_);
   }
 
+  uint32_t get_remaining_count() const override { return entry_->second; }
+
  private:
   std::shared_ptr<Ledger> ledger_;
   std::multimap<ExtentId, uint32_t>::iterator entry_;

@@ -18,6 +18,8 @@ class SpaceControl {
   /// Space held for a copy. Writes to its extent consume it; destruction releases the rest.
   struct Reservation {
     virtual ~Reservation() = default;
+    /// Returns the blocks that no write has consumed.
+    virtual uint32_t get_remaining_count() const = 0;
   };
 
   virtual StoreUsage get_usage() const = 0;

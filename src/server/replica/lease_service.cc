@@ -1,5 +1,6 @@
 #include "server/replica/lease_service.h"
 
+#include "protocol/access.h"
 #include "server/replica/replica_write.h"
 #include "server/replica/request_target.h"
 
@@ -9,6 +10,8 @@ namespace {
 constexpr Duration kLeaseExpiryInterval = kLeaseLifetime / 8;
 /// What one client can have in flight.
 constexpr uint32_t kLeaseSlackBlocks = 512;
+/// Of one restricted certificate on one disk.
+constexpr size_t kMaximumLeasedBlocks = size_t{2} * kLeaseSlackBlocks;
 
 struct NewBlockCounts {
   uint32_t get_total() const { return hole_count + retained_count; }
@@ -83,8 +86,14 @@ Task<Result<LeaseSpaceRequest::Response>> LeaseService::lease_space(
   const NewBlockCounts counts = count_new_blocks(target, request);
   if (counts.get_total() == 0) co_return response;
   BlockStore& store = *target.disk->store;
-  const Key key(target.disk->id, target.extent, request.first_index, request.version);
+  const std::string name = is_restricted(peer->identity) ? peer->identity->name : "";
+  const Key key(name, target.disk->id, target.extent, request.first_index, request.version);
   leases_.erase(key);
+  if (!name.empty() &&
+      count_leased_blocks(name, target.disk->id) + counts.get_total() > kMaximumLeasedBlocks) {
+    co_return make_error(ErrorCode::overloaded, "name={} would lease over {} blocks of {}", name,
+                         kMaximumLeasedBlocks, target.disk->id);
+  }
   const SpaceClass space_class = get_client_space_class(target);
   Lease lease{.expiry_time = get_now() + kLeaseLifetime};
   if (counts.hole_count > 0) {
@@ -98,6 +107,20 @@ Task<Result<LeaseSpaceRequest::Response>> LeaseService::lease_space(
   leases_.emplace(key, std::move(lease));
   if (expiry_.is_empty()) expiry_.spawn(expire_leases());
   co_return response;
+}
+
+size_t LeaseService::count_leased_blocks(const std::string& certificate_name, DiskId disk) {
+  size_t block_count = 0;
+  auto lease = leases_.lower_bound({certificate_name, disk, {}, 0, {}});
+  while (lease != leases_.end() && std::get<std::string>(lease->first) == certificate_name &&
+         std::get<DiskId>(lease->first) == disk) {
+    const size_t former_count = block_count;
+    for (const auto& reservation : lease->second.reservations) {
+      block_count += reservation->get_remaining_count();
+    }
+    lease = block_count == former_count ? leases_.erase(lease) : std::next(lease);
+  }
+  return block_count;
 }
 
 /// A write consumes any lease of its extent, so its own must outlast it.

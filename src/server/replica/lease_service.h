@@ -13,8 +13,9 @@ class LeaseService {
   void add_methods(DiskRequestRunner& disk_requests);
 
  private:
-  /// The disk, the extent, and the first index and the version of the write.
-  using Key = std::tuple<DiskId, ExtentId, uint32_t, Version>;
+  /// The name of a restricted certificate or the empty string, the disk, the extent, and the first
+  /// index and the version of the write.
+  using Key = std::tuple<std::string, DiskId, ExtentId, uint32_t, Version>;
 
   struct Lease {
     std::vector<std::unique_ptr<SpaceControl::Reservation>> reservations;
@@ -23,6 +24,9 @@ class LeaseService {
 
   Task<Result<LeaseSpaceRequest::Response>> lease_space(const LeaseSpaceRequest& request,
                                                         const RpcServer::Peer& peer);
+  /// Returns the blocks that `certificate_name` has leased on `disk` and that no write has
+  /// consumed. Erases its leases without any.
+  size_t count_leased_blocks(const std::string& certificate_name, DiskId disk);
   Task<void> expire_leases();
 
   ShardState& shard_;

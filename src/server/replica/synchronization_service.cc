@@ -1,5 +1,6 @@
 #include "server/replica/synchronization_service.h"
 
+#include "protocol/access.h"
 #include "server/copy/former_copies.h"
 #include "server/copy/synchronizer.h"
 #include "server/replica/block_promise.h"
@@ -73,7 +74,9 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   }
   EVAC_CO_TRY(target.revalidate());
   GetTableRequest::Response response{target.make_status()};
-  if (request.needs_volume_record && response.status.newer_entry) {
+  // The record has the tokens of all sessions, and only storage servers need it.
+  if (request.needs_volume_record && response.status.newer_entry &&
+      !is_restricted(peer->identity)) {
     response.volume_record = shard_.view.get_volume_record(target.extent.volume);
   }
   if (target.is_stale()) co_return response;

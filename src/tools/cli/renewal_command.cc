@@ -37,6 +37,14 @@ Result<void> fetch_revocations(Invocation& invocation, const fs::path& directory
   return record_revocations(directory, certificates.revoked);
 }
 
+/// Expired certificates must stay renewable, although they reach no controller.
+void try_fetch_revocations(Invocation& invocation, const fs::path& directory) {
+  if (const Result<void> fetched = fetch_revocations(invocation, directory); !fetched) {
+    print_diagnostic("Warning: only the revocations recorded in {} are skipped: {}\n",
+                     directory.string(), fetched.error().message);
+  }
+}
+
 Result<void> renew_certificates(Invocation& invocation, const RenewalOptions& options) {
   if (options.names.empty() != options.renews_all)
     return invocation.make_usage_error("pass either names or --all");
@@ -44,11 +52,7 @@ Result<void> renew_certificates(Invocation& invocation, const RenewalOptions& op
   const std::vector<std::string> all_names = EVAC_TRY(list_credential_names(directory));
   std::vector<std::string> names = options.names;
   if (options.renews_all) {
-    // Expired certificates must stay renewable, although they reach no controller.
-    if (const Result<void> fetched = fetch_revocations(invocation, directory); !fetched) {
-      print_diagnostic("Warning: only the revocations recorded in {} are skipped: {}\n",
-                       directory.string(), fetched.error().message);
-    }
+    try_fetch_revocations(invocation, directory);
     names = EVAC_TRY(list_unrevoked_names(directory));
   }
   for (const std::string& name : names) {
@@ -149,6 +153,8 @@ Result<void> rotate_authority(Invocation& invocation, const RenewalOptions& opti
   EVAC_TRY(check_rotation_step(directory, options.step));
   if (options.step != RotationStep::trust && !options.is_forced) {
     EVAC_TRY(check_previous_step_installed(invocation, directory, options.step));
+  } else if (options.step != RotationStep::trust) {
+    try_fetch_revocations(invocation, directory);
   }
   const size_t count = EVAC_TRY(take_rotation_step(directory, options.step));
   print_result(invocation, {{"credential_count", count}},

@@ -2,6 +2,7 @@
 
 #include "client/snapshot_holder.h"
 #include "map/ownership.h"
+#include "protocol/access.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/snapshot_lookup.h"
 #include "tools/cli/transfer_progress.h"
@@ -76,6 +77,13 @@ Result<std::string> fetch_result_name(ClusterSession& session, const std::string
 
 Result<void> revert_volumes(Invocation& invocation, ClusterSession& session,
                             const RevertOptions& options) {
+  // A restricted role may take the holds and the snapshot that precede the transfer.
+  if (const std::optional<TlsContext>& tls = session.get_config().security.tls) {
+    const CertificateSummary certificate = tls->get_certificate();
+    EVAC_TRY(check_method_access(
+        {.identity = PeerIdentity{.role = certificate.role, .name = certificate.name}},
+        std::to_underlying(Method::begin_transfer)));
+  }
   const std::vector<VolumeRecord> volumes =
       EVAC_TRY(session.call_controller(ListSnapshotsRequest{options.name})).volumes;
   const RevertPlan plan{

@@ -139,6 +139,7 @@ Error run_role(const TransportSecurity& security, const std::string& /*name*/,
   const Result<MapKeys> map_keys =
       *etcd_credentials ? read_map_keys(config.etcd_certificates) : MapKeys();
   if (!map_keys) return map_keys.error();
+  config.options.lacks_map_key = *etcd_credentials && !map_keys->current;
   TcpNetwork tcp;
   std::optional<TlsNetwork> tls;
   if (*etcd_credentials) tls.emplace(tcp, **etcd_credentials, std::vector<std::string>{kEtcdRole});

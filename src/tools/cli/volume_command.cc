@@ -6,6 +6,7 @@
 #include "map/volume_layout.h"
 #include "nbd/export_name.h"
 #include "protocol/client_messages.h"
+#include "protocol/session_concealment.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/nbd_arguments.h"
@@ -131,7 +132,8 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
     const Uuid uuid = compute_volume_uuid(listing->cluster.id, volume);
     export_name.volume_uuid = uuid;
     if (options.source_export) {
-      export_name.token = EVAC_TRY(make_destination_token(volume, uuid, *options.source_export));
+      export_name.token = EVAC_TRY(make_destination_token(
+          reveal_token(volume, options.source_export->token), uuid, *options.source_export));
     } else if (is_reconnecting && !options.is_read_only) {
       export_name.token = make_session_token(volume);
     }
