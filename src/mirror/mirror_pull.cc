@@ -48,8 +48,8 @@ class MirrorPull {
     }
   }
 
-  /// Returns PullPlan::is_intermediate.
-  Task<Result<bool>> run() {
+  /// Returns true if another pull must follow. Fills an empty `slot` before it copies.
+  Task<Result<bool>> run(PullSlots& slots, PullSlots::Permit& slot) {
     for (size_t index = 0; index < holders_.size(); ++index) {
       // The check of the lag needs the period also if no pull succeeds.
       const MirrorProgress progress = local_.volumes[index].mirror.progress;
@@ -58,6 +58,12 @@ class MirrorPull {
     const PullPlan plan =
         EVAC_CO_TRY(plan_next_pull(remote_.volumes, local_.volumes, remote_.now.cluster_time));
     if (!plan.copies.empty()) {
+      if (!slot) slot = slots.try_acquire(source_.get_path());
+      if (!slot) {
+        // The wait outdates the plan.
+        slot = co_await slots.acquire_slot(source_.get_path());
+        co_return true;
+      }
       const Result<void> result = co_await copy_snapshots(plan.copies);
       // The next pull then waits for no timeout.
       for (const TransferTarget& target : targets_) co_await target.volume->close();
@@ -161,12 +167,16 @@ class MirrorPull {
 
 }  // namespace
 
-Task<Result<void>> pull_snapshots(VolumeClient& client, MirrorSource& source, std::string target) {
+Task<Result<void>> pull_snapshots(VolumeClient& client, MirrorSource& source, PullSlots& slots,
+                                  std::string target) {
+  PullSlots::Permit slot;
   for (bool is_intermediate = true; is_intermediate;) {
+    Semaphore::Permit poll = co_await source.admit_poll();
     auto local = EVAC_CO_TRY(co_await client.get_controllers().call(ListSnapshotsRequest{target}));
     auto remote = EVAC_CO_TRY(co_await source.fetch_volumes(target, local.volumes));
+    poll.reset();
     MirrorPull pull(client, source, std::move(local), std::move(remote));
-    is_intermediate = EVAC_CO_TRY(co_await pull.run());
+    is_intermediate = EVAC_CO_TRY(co_await pull.run(slots, slot));
   }
   co_return {};
 }

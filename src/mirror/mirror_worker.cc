@@ -5,15 +5,12 @@
 #include "base/log.h"
 #include "mirror/mirror_pull.h"
 #include "protocol/mirror_messages.h"
-#include "runtime/semaphore.h"
 
 namespace evac {
 namespace {
 
 constexpr Duration kMirrorPollInterval = 2s;
 constexpr Duration kFailedPullDelay = 5s;
-/// Each needs up to 64 MiB. A poll of an unreachable source takes a permit too.
-constexpr size_t kConcurrentPulls = 16;
 
 class MirrorWorker {
  public:
@@ -53,11 +50,10 @@ class MirrorWorker {
   }
 
   Task<Result<void>> pull_from(const std::string& path, const std::string& target) {
-    const Semaphore::Permit permit = co_await permits_.acquire();
     if (!sources_.contains(path))
       sources_.emplace(path, EVAC_CO_TRY(MirrorSource::open_cluster(path)));
     const std::shared_ptr<MirrorSource> source = sources_.at(path);
-    co_return co_await pull_snapshots(client_, *source, target);
+    co_return co_await pull_snapshots(client_, *source, slots_, target);
   }
 
   Task<void> report_failure(const VolumeRecord& volume, const Error& error) {
@@ -71,7 +67,7 @@ class MirrorWorker {
   /// By path.
   std::map<std::string, std::shared_ptr<MirrorSource>> sources_;
   std::set<std::string> busy_targets_;
-  Semaphore permits_{kConcurrentPulls};
+  PullSlots slots_;
   TaskScope pulls_;
 };
 

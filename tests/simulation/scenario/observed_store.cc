@@ -10,6 +10,8 @@ struct ObservedReservation : BlockStore::Reservation {
   }
   ~ObservedReservation() override { observer.observe_reservations(-1); }
 
+  uint32_t get_remaining_count() const override { return inner->get_remaining_count(); }
+
   std::unique_ptr<Reservation> inner;
   StoreObserver& observer;
 };
