@@ -80,6 +80,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 ### Moves and placement
 
 - [Placement, batches and the order of moves](placement.md)
+- [Moves that others wait for, and the verification of a second copy](awaited-moves.md)
 - [Wide scatter against copysets](scatter-width.md)
 - [Source and size of copies](copy-path.md)
 - [Fixed throttle against feedback](copy-throttle.md)

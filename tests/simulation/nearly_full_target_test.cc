@@ -1,7 +1,6 @@
 // A drain whose only target has room for the data, but not for the overwrites in progress.
 
 #include "simulation/scripted_cluster.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::nearly_full_target_test {
 namespace {
@@ -47,7 +46,7 @@ TEST_F(NearlyFullTargetTest, NoExtentReturnsToTheDrainingDisk) {
       co_await sleep_for(100ms);
       has_returned = !map.get_disk_extents(disk).empty();
     }
-    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(has_returned));
+    EXPECT_FALSE(has_returned);
     writers.cancel_all();
     while (!map.get_disk_extents(disk).empty()) co_await sleep_for(100ms);
     co_return {};

@@ -121,6 +121,7 @@ void FailureDomains::count_disks() {
   DistinctCounter racks;
   ByKind<DistinctCounter> kind_servers;
   ByKind<DistinctCounter> kind_racks;
+  ByKind<DistinctCounter> expected_servers;
   ByKind<DistinctCounter> expected_racks;
   for (const DiskKind kind : kDiskKinds) kinds_[kind].disks.clear();
   for (size_t index = 0; index < disks_.size(); ++index) {
@@ -138,6 +139,7 @@ void FailureDomains::count_disks() {
       ++batch.flagged_count;
     } else {
       racks.add_value(location.rack);
+      expected_servers[location.kind].add_value(location.server);
       expected_racks[location.kind].add_value(location.rack);
     }
   }
@@ -145,6 +147,7 @@ void FailureDomains::count_disks() {
   for (const DiskKind kind : kDiskKinds) {
     kinds_[kind].server_count = kind_servers[kind].count;
     kinds_[kind].rack_count = kind_racks[kind].count;
+    kinds_[kind].expected_server_count = expected_servers[kind].count;
     kinds_[kind].expected_rack_count = expected_racks[kind].count;
   }
 }
@@ -163,6 +166,11 @@ DiskClass FailureDomains::find_common_kind(const ReplicaSet& disks) const {
 bool FailureDomains::can_hold_extents(DiskKind kind) const {
   return kinds_[kind].server_count == kReplicaCount &&
          kinds_[kind].rack_count >= std::min(expected_rack_count_, 2U);
+}
+
+bool FailureDomains::can_receive_extents(DiskKind kind) const {
+  return kinds_[kind].expected_server_count == kReplicaCount &&
+         kinds_[kind].expected_rack_count >= std::min(expected_rack_count_, 2U);
 }
 
 bool FailureDomains::has_three_racks_per_class() const {

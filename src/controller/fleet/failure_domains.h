@@ -26,10 +26,11 @@ class FailureDomains {
   /// The disks of one kind that are not lost.
   struct KindGroup {
     std::vector<DiskId> disks;
-    /// Up to kReplicaCount each: the servers and racks of `disks`, and the racks of those that are
-    /// not flagged.
+    /// Up to kReplicaCount each: the servers and racks of `disks`, and of those that are not
+    /// flagged.
     uint32_t server_count = 0;
     uint32_t rack_count = 0;
+    uint32_t expected_server_count = 0;
     uint32_t expected_rack_count = 0;
     bool can_avoid_suspects = true;
     bool can_avoid_elevated_risk = true;
@@ -81,6 +82,12 @@ class FailureDomains {
   bool has_both_kinds() const { return !kinds_.hdd.disks.empty() && !kinds_.ssd.disks.empty(); }
   /// True if the disks of `kind` are on three servers, and in two racks if the cluster has them.
   bool can_hold_extents(DiskKind kind) const;
+  /// Likewise for its unflagged disks.
+  bool can_receive_extents(DiskKind kind) const;
+  /// True if all disks of `kind` are flagged, and the other kind can receive their extents.
+  bool is_retired(DiskKind kind) const {
+    return kinds_[kind].expected_server_count == 0 && can_receive_extents(get_other_kind(kind));
+  }
   /// True if the disks of each class in use span three racks, so that no new extent shares one.
   bool has_three_racks_per_class() const;
   /// True if most disks in the rack of `disk` are offline, on several servers. Such an outage is

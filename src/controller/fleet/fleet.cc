@@ -84,7 +84,8 @@ void Fleet::update_record(const DiskRecord& record) {
   // A failed disk can return to the same process, and is then wholly unverified too.
   if (previous.shard_instance != record.shard_instance ||
       (previous.is_lost() && !record.is_lost())) {
-    disk.registration_time = get_now();
+    disk.registration_time = disk.verification_time = get_now();
+    disk.lowest_degraded_count = UINT32_MAX;
     disk.report = {.usage = disk.report.usage, .degraded_extent_count = UINT32_MAX};
   }
   disk.record = record;
@@ -147,6 +148,10 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
     std::optional<HealthSample> health;
     if (!report.health) health = std::move(disk.report.health);
     disk.report = report;
+    if (report.degraded_extent_count < disk.lowest_degraded_count) {
+      disk.lowest_degraded_count = report.degraded_extent_count;
+      disk.verification_time = get_now();
+    }
     ledger_.record_report(report.disk, report.usage.get_committed_bytes());
     if (!report.health) disk.report.health = std::move(health);
   }

@@ -129,7 +129,8 @@ class Planner {
     for (const auto& [disks, volume] : sample) {
       blocked_count += count_flagged(disks) > 0 ? 1 : 0;
       for (const DiskId disk : disks) {
-        if (is_draining(disk)) shortfall.add_copy(disk, get_copy_size(disk));
+        if (is_draining(disk))
+          shortfall.add_copy(disk, get_copy_size(disk), get_disk_class(fleet_, state_, volume));
       }
     }
     plan_.blocked_extent_count = std::llround(sample_weight_ * static_cast<double>(blocked_count));

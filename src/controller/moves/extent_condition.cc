@@ -6,8 +6,8 @@
 namespace evac {
 namespace {
 
-/// A restarted server gets this long to verify its replicas before they cancel the grace period of
-/// their peers. Otherwise a cold start repairs the extents of every server that starts a bit later.
+/// An unverified replica cancels the grace period of its peers once its disk has verified nothing
+/// for this long. Otherwise a cold start repairs the extents of every server that starts later.
 constexpr Duration kVerificationTime = 3s;
 /// A drain waits this long for a slow target, because another one would start the copy again.
 constexpr Duration kTargetRecoveryTimeout = 5s;
@@ -76,6 +76,30 @@ Urgency make_urgency(const Fleet& fleet, const ExtentEntry& entry, MoveKind kind
   return {kind, rank, has_flagged_pair ? IoPriority::at_risk : IoPriority::evacuation};
 }
 
+/// A replica cannot be verified before the map records that its absent peer is offline.
+bool is_verification_overdue(const Fleet& fleet, const ExtentEntry& entry, const FleetDisk& disk) {
+  TimePoint start_time = disk.verification_time;
+  for (const DiskId id : entry.current) {
+    const FleetDisk& peer = fleet.get_disk(id);
+    if (!peer.record.is_online()) start_time = std::max(start_time, peer.condition_change_time);
+  }
+  return get_now() >= start_time + kVerificationTime;
+}
+
+/// While a member is absent or moving, no floor rises, and trims cannot skip unsettled holes.
+bool awaits_floor(const Fleet& fleet, const ExtentEntry& entry) {
+  return std::ranges::any_of(entry.get_members(), [&](DiskId id) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    return disk.report.usage.is_index_filling && !is_absent(disk);
+  });
+}
+
+bool awaits_sweep(const MapState& state, VolumeId id) {
+  const VolumeRecord* volume = state.find_volume(id);
+  return volume != nullptr && !volume->is_settled() &&
+         (volume->snapshots.creation || (volume->transfer && volume->has_owner()));
+}
+
 /// For an extent with an absent member of `current`.
 std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& settings,
                                          ExtentId extent, const ExtentEntry& entry) {
@@ -91,7 +115,7 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
     if (!disk.record.is_online()) return false;
     // A suspect disk that stalls on a running server is probably dying.
     if (is_flagged(disk) || is_absent(disk)) return is_flagged(disk) || is_suspect(fleet, disk);
-    return disk.is_degraded(extent) && now >= disk.registration_time + kVerificationTime;
+    return disk.is_degraded(extent) && is_verification_overdue(fleet, entry, disk);
   };
   // A substitute holds the third copy of the writes that the absent member has missed.
   const auto has_substitute = [&](auto predicate) {
@@ -118,12 +142,7 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
   if (count_disks(fleet, entry.current, is_absent) >= kMajority) return MoveKind::repair;
   const bool has_only_suspects = !has_safe_copy(fleet, entry) && has_disk(std::not_fn(is_absent));
   if (has_substitute(&DiskRecord::is_lost)) return MoveKind::repair;
-  // While a member is absent, no floor rises, and trims cannot skip unsettled holes.
-  const bool is_index_filling = std::ranges::any_of(entry.get_members(), [&](DiskId id) {
-    const FleetDisk& disk = fleet.get_disk(id);
-    return !is_absent(disk) && disk.report.usage.is_index_filling;
-  });
-  if (is_index_filling || has_disk(is_unreliable) || has_only_suspects ||
+  if (awaits_floor(fleet, entry) || has_disk(is_unreliable) || has_only_suspects ||
       has_substitute(&DiskRecord::is_flagged)) {
     return MoveKind::early_repair;
   }
@@ -180,10 +199,9 @@ bool awaits_target(const Fleet& fleet, const ExtentEntry& entry) {
 
 }  // namespace
 
-bool awaits_sweep(const MapState& state, VolumeId id) {
-  const VolumeRecord* volume = state.find_volume(id);
-  return volume != nullptr && !volume->is_settled() &&
-         (volume->snapshots.creation || (volume->transfer && volume->has_owner()));
+bool is_extent_awaited(const Fleet& fleet, const MapState& state, ExtentId extent,
+                       const ExtentEntry& entry) {
+  return awaits_sweep(state, extent.volume) || awaits_floor(fleet, entry);
 }
 
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry) {
@@ -255,10 +273,12 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
   const uint32_t online_count = count_in_worst_set(fleet, entry, [&](const FleetDisk& disk) {
     return disk.record.is_online() && !fleet.is_stalled(disk);
   });
+  const bool is_awaited = entry.is_moving() && is_extent_awaited(fleet, state, extent, entry);
   std::optional<MoveKind> kind;
   if (count_disks(fleet, entry.current, is_absent) > 0) {
     kind = find_repair_kind(fleet, settings, extent, entry);
-    if (!kind && online_count >= kMajority && awaits_sweep(state, extent.volume))
+    if ((!kind || is_planned(*kind)) && online_count >= kMajority &&
+        awaits_sweep(state, extent.volume))
       kind = MoveKind::early_repair;
     // Writes that went to a target which has since failed must not wait for the grace period.
     if (online_count <= 1 && (kind || entry.is_moving())) kind = MoveKind::repair;
@@ -272,6 +292,7 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
     const bool can_resume = kind == MoveKind::drain && !settings.is_evacuation_paused &&
                             online_count == kReplicaCount && entry.evicted.empty();
     if (can_resume && awaits_target(fleet, entry)) return std::nullopt;
+    if (is_awaited && kind && is_planned(*kind) && settings.is_evacuation_paused) kind.reset();
     if (entry.is_moving() && !can_resume &&
         (!kind || online_count < kReplicaCount || is_client_transition(entry))) {
       // A member that has just become slow gets its grace period once the map records that.
@@ -280,8 +301,7 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
       };
       if (count_disks(fleet, entry.current, is_undecided) > 0) return std::nullopt;
       // A pause of the evacuation would suspend a copy of its priority.
-      const bool can_share_with_drain = !settings.is_evacuation_paused &&
-                                        !awaits_sweep(state, extent.volume) &&
+      const bool can_share_with_drain = !settings.is_evacuation_paused && !is_awaited &&
                                         is_leaving_working_member(fleet, extent, entry);
       return Urgency{MoveKind::completion, Urgency::kCompletionRank,
                      can_share_with_drain
@@ -291,8 +311,7 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
   }
   if (!kind || (is_planned(*kind) && settings.is_evacuation_paused)) return std::nullopt;
   Urgency urgency = make_urgency(fleet, entry, *kind);
-  if (entry.is_moving() && is_more_urgent(IoPriority::repair, urgency.priority) &&
-      awaits_sweep(state, extent.volume)) {
+  if (is_awaited && is_more_urgent(IoPriority::repair, urgency.priority)) {
     urgency.priority = IoPriority::repair;
   }
   return urgency;

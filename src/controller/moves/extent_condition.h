@@ -33,6 +33,8 @@ struct Urgency {
   /// Moves start in ascending order of rank, which is that of descending probability of loss.
   uint8_t rank = kRankCount - 1;
   IoPriority priority = IoPriority::rebalance;
+  /// The move relieves an overfull disk, so it continues while the evacuation is paused.
+  bool makes_room = false;
 };
 
 /// Returns the lowest number of available, verified and intact copies of any acknowledged write.
@@ -53,10 +55,11 @@ bool needs_attention(const FleetDisk& disk);
 std::optional<MoveKind> find_misplacement(const Fleet& fleet, const MapState& state,
                                           const ExtentEntry& entry);
 
-/// True if a snapshot or a transfer waits for the sweep of volume `id`, which needs each extent at
-/// rest on online disks. Its absent members then get no grace period, and its open moves the
-/// priority of repairs.
-bool awaits_sweep(const MapState& state, VolumeId id);
+/// True if a snapshot or a transfer waits for the sweep of the volume, or trims wait for a version
+/// floor. Both need the extent on online disks and without a transition. Its absent members then
+/// get no grace period, and its open move gets the priority of repairs, or is cancelled in a pause.
+bool is_extent_awaited(const Fleet& fleet, const MapState& state, ExtentId extent,
+                       const ExtentEntry& entry);
 
 /// Returns nothing if the extent is in order, or waits for an absent disk within its grace period.
 std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state, ExtentId extent,

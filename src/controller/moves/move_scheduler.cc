@@ -156,7 +156,7 @@ Task<std::vector<ExtentId>> MoveScheduler::collect_candidates() {
 
 /// An extent can be queued more than once; start_moves checks each element again.
 Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
-  cancel_outdated_moves(have_conditions_changed);
+  if (have_conditions_changed) cancel_outdated_moves();
   const TimePoint now = get_now();
   const bool renews_budgets = have_conditions_changed || now >= budget_renewal_time_;
   std::vector<ExtentId> candidates = co_await collect_candidates();
@@ -246,13 +246,10 @@ bool MoveScheduler::is_outdated(ExtentId extent, const ExtentMove& move) const {
   return classify(extent) != move.get_urgency() || !move.is_plan_valid();
 }
 
-void MoveScheduler::cancel_outdated_moves(bool have_conditions_changed) {
+void MoveScheduler::cancel_outdated_moves() {
   std::vector<ExtentId> outdated;
   for (const auto& [extent, running] : moves_) {
-    if ((have_conditions_changed || awaits_sweep(controller_.get_map(), extent.volume)) &&
-        is_outdated(extent, running->move)) {
-      outdated.push_back(extent);
-    }
+    if (is_outdated(extent, running->move)) outdated.push_back(extent);
   }
   for (const ExtentId extent : outdated) erase_move(extent);
 }
@@ -401,9 +398,8 @@ void MoveScheduler::summarize_moves(LeaderRecord& record) const {
     const auto running = moves_.find(extent);
     if (running != moves_.end() && running->second->move.is_copying()) continue;
     if (blocked.extent_count++ == 0) blocked.reason = deferral.blocking_error->message;
-    if (const DiskClass disk_class = get_disk_class(controller_.get_map(), extent.volume)) {
-      ++blocked.class_extent_counts[*disk_class];
-    }
+    const DiskClass disk_class = get_disk_class(fleet, controller_.get_map(), extent.volume);
+    if (disk_class) ++blocked.class_extent_counts[*disk_class];
     const FoundEntry entry = controller_.get_map().find_entry(extent);
     if (!deferral.lacks_space() || entry == nullptr) continue;
     for (const DiskId disk : entry->current) {
@@ -411,7 +407,7 @@ void MoveScheduler::summarize_moves(LeaderRecord& record) const {
           deferral.kind == MoveKind::completion && entry->count_copy_sets_without(disk) > 0;
       if (needs_attention(fleet.get_disk(disk)) || contains_disk(entry->evicted, disk) ||
           has_missed_writes) {
-        shortfall.add_copy(disk, deferral.size_bytes.value_or(0));
+        shortfall.add_copy(disk, deferral.size_bytes.value_or(0), disk_class);
       }
     }
   }

@@ -66,7 +66,7 @@ class MoveScheduler {
   void renew_budgets();
   bool queue_changed_disks();
   bool is_outdated(ExtentId extent, const ExtentMove& move) const;
-  void cancel_outdated_moves(bool have_conditions_changed);
+  void cancel_outdated_moves();
   Task<bool> is_thread_saturated() const;
   void update_ramp_limit();
   bool exceeds_ramp_limit(Urgency urgency, size_t running_count) const;

@@ -74,7 +74,9 @@ uint64_t get_moves_per_disk(const ClusterRecord& cluster);
 /// slowdown of its server.
 double get_copy_load(const Fleet& fleet, DiskId disk, double added_work = 0);
 ReplicaSet replace_disk(ReplicaSet disks, DiskId source, DiskId target);
-DiskClass get_disk_class(const MapState& state, VolumeId volume);
+/// Returns the class that placement applies. No command changes that of a volume in the trash, so
+/// it yields if only the other kind can receive extents.
+DiskClass get_disk_class(const Fleet& fleet, const MapState& state, VolumeId volume);
 /// Returns "disk", "hdd disk" or "ssd disk". A fleet of only that kind needs no qualifier.
 std::string describe_target_kind(const Fleet& fleet, DiskClass disk_class);
 
@@ -86,7 +88,7 @@ class Placement {
       : fleet_(fleet), domains_(fleet.get_domains()), state_(state), disk_class_(disk_class) {}
   /// For the extents of `volume`, which need not exist.
   Placement(const Fleet& fleet, const MapState& state, VolumeId volume)
-      : Placement(fleet, state, get_disk_class(state, volume)) {}
+      : Placement(fleet, state, get_disk_class(fleet, state, volume)) {}
 
   void set_disk_class(DiskClass disk_class) { disk_class_ = disk_class; }
 

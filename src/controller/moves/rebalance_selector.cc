@@ -17,6 +17,7 @@ constexpr size_t kMaximumProposals = 1024;
 constexpr size_t kMaximumAttempts = 8192;
 constexpr size_t kAttemptsPerMove = 16;
 constexpr size_t kSampledExtentsPerDisk = 64;
+constexpr size_t kMaximumAlternatives = 512;
 constexpr size_t kScannedExtents = 32768;
 /// A search that fails examines every disk.
 constexpr size_t kFailedSearchesPerVolume = 16;
@@ -85,6 +86,7 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_class_moves(
   for (size_t offset = 0; offset < volumes.size(); ++offset) {
     const VolumeRecord& volume = *volumes[(first_volume + offset) % volumes.size()];
     const DiskKind kind = *volume.settings.disk_class;
+    if (get_disk_class(fleet_, state_, volume.id) != kind) continue;
     // Blocked drains and repairs get the space first.
     if (state_.get_leader() && state_.get_leader()->blocked.class_extent_counts[kind] > 0 &&
         has_blocked_moves())
@@ -105,12 +107,14 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_class_moves(
       const FoundEntry entry = find_settled_entry(extent, Purpose::class_change);
       if (entry == nullptr || fleet_.get_domains().find_common_kind(entry->current) == kind)
         continue;
-      if (placement.improve_write_set(*entry, Constraint::wrong_class,
-                                      state_.get_extent_size(volume.id)) == entry->current) {
-        ++failure_count;
-      } else {
-        proposals.push_back({extent});
-      }
+      const auto has_target = [&](uint64_t size_bytes) {
+        return placement.improve_write_set(*entry, Constraint::wrong_class, size_bytes) !=
+               entry->current;
+      };
+      // A sparse extent needs less room than its extent size, but only the move learns how much.
+      const bool has_full_room = has_target(state_.get_extent_size(volume.id));
+      failure_count += has_full_room ? 0 : 1;
+      if (has_full_room || has_target(kBlockSize)) proposals.push_back({extent});
     }
   }
   return proposals;
@@ -124,7 +128,8 @@ bool RebalanceSelector::is_healthy(DiskId disk, Purpose purpose) const {
   const FleetDisk& candidate = fleet_.get_disk(disk);
   const bool is_settled = get_now() >= candidate.condition_change_time + kSettlingTime;
   return (is_settled || purpose != Purpose::leveling) && fleet_.is_writable(candidate) &&
-         !candidate.record.is_flagged() && candidate.report.degraded_extent_count == 0 &&
+         !candidate.record.is_flagged() &&
+         candidate.report.degraded_extent_count <= candidate.report.degraded_extents.size() &&
          !Placement(fleet_, state_).is_unreachable(disk);
 }
 
@@ -132,7 +137,9 @@ FoundEntry RebalanceSelector::find_settled_entry(ExtentId extent, Purpose purpos
   const FoundEntry entry = state_.find_entry(extent);
   const bool is_settled =
       entry != nullptr && !entry->is_moving() &&
-      std::ranges::all_of(entry->current, [&](DiskId disk) { return is_healthy(disk, purpose); });
+      std::ranges::all_of(entry->current, [&](DiskId disk) {
+        return is_healthy(disk, purpose) && !fleet_.get_disk(disk).is_degraded(extent);
+      });
   return is_settled ? entry : FoundEntry();
 }
 
@@ -188,6 +195,28 @@ std::vector<ExtentId> RebalanceSelector::sample_extents(DiskId disk) const {
   const auto first = std::next(
       extents.begin(), static_cast<ptrdiff_t>(get_random().draw_below(extents.size() - count + 1)));
   return {first, std::next(first, static_cast<ptrdiff_t>(count))};
+}
+
+bool RebalanceSelector::can_move(const Proposal& proposal) const {
+  const FoundEntry entry = find_settled_entry(
+      proposal.extent, proposal.makes_room ? Purpose::making_room : Purpose::leveling);
+  return entry != nullptr && Placement(fleet_, state_, proposal.extent.volume)
+                                 .can_replace(entry->current, proposal.source, proposal.target,
+                                              proposal.last_constraint);
+}
+
+std::vector<ExtentId> RebalanceSelector::list_alternatives(DiskId source) const {
+  const DiskExtents all = state_.get_disk_extents(source);
+  std::vector<ExtentId> extents;
+  // Every extent has the same probability, so no volume is skipped however its extents are ordered.
+  const size_t stride = all.size() / kMaximumAlternatives + 1;
+  size_t position = get_random().draw_below(stride);
+  for (const uint32_t number : all.get_numbers()) {
+    if (position++ % stride != 0) continue;
+    extents.push_back(all.get_extent(number));
+    std::swap(extents.back(), extents[get_random().draw_below(extents.size())]);
+  }
+  return extents;
 }
 
 /// Returns the healthy disks.
@@ -267,7 +296,6 @@ void RebalanceSelector::select_fill_moves(std::span<const Level> targets,
       if (is_new) sample->second = sample_extents(source.disk);
       if (sample->second.empty()) continue;
       const ExtentId extent = sample->second[get_random().draw_below(sample->second.size())];
-      const FoundEntry entry = find_settled_entry(extent, purpose);
       // Batches must not keep a disk too full for writes or moves. The first attempts respect them.
       const bool do_batches_yield =
           is_space_needed &&
@@ -276,11 +304,9 @@ void RebalanceSelector::select_fill_moves(std::span<const Level> targets,
               state_.get_extent_size(extent.volume);
       const Constraint last_constraint =
           do_batches_yield ? Constraint::wholly_suspect : Constraint::elevated_risk_target;
-      if (entry != nullptr &&
-          Placement(fleet_, state_, extent.volume)
-              .can_replace(entry->current, source.disk, target.disk, last_constraint) &&
-          selected.insert(extent).second) {
-        proposals.push_back({extent, source.disk, target.disk, makes_room});
+      const Proposal proposal{extent, source.disk, target.disk, makes_room, last_constraint};
+      if (can_move(proposal) && selected.insert(extent).second) {
+        proposals.push_back(proposal);
         ++copy_count;
       }
     }

@@ -23,6 +23,8 @@ class RebalanceSelector {
     DiskId target = DiskId::none;
     /// The source is overfull.
     bool makes_room = false;
+    /// As in Placement::can_replace.
+    Constraint last_constraint = Constraint::elevated_risk_target;
   };
 
   RebalanceSelector(const Fleet& fleet, const MapState& state) : fleet_(fleet), state_(state) {}
@@ -33,6 +35,10 @@ class RebalanceSelector {
   std::vector<Proposal> select_room_moves(size_t running_count = 0);
   /// Likewise, but only moves of one copy each into the class of its volume.
   std::vector<Proposal> select_class_moves(size_t running_count = 0) const;
+  /// Returns a sample of the extents of `source` in random order, to try in place of an empty one.
+  std::vector<ExtentId> list_alternatives(DiskId source) const;
+  /// For a proposal that has a source: true if the state and placement of its extent permit it.
+  bool can_move(const Proposal& proposal) const;
 
  private:
   enum class Purpose : uint8_t { leveling, making_room, class_change };

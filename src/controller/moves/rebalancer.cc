@@ -20,14 +20,15 @@ Task<void> Rebalancer::run() {
       return element.second.state == RunningMove::State::ended;
     });
     // Proposals that all fail cost requests, and would fail again.
-    if (moves_.empty() && std::exchange(has_proposed, false) &&
-        std::exchange(completed_count_, 0) == 0) {
-      start_time_ = get_now() + RebalanceSelector::kSettlingTime;
-      room_start_time_ = get_now() + kRoomRetryDelay;
+    if (moves_.empty() && std::exchange(has_proposed, false)) {
+      const bool has_failed = std::exchange(completed_count_, 0) == 0;
+      if (has_failed) room_start_time_ = get_now() + kRoomRetryDelay;
+      if (std::exchange(has_proposed_leveling_, false) && has_failed) {
+        start_time_ = get_now() + RebalanceSelector::kSettlingTime;
+      }
     }
     for (const Proposal& proposal : select_moves()) {
-      const auto [running, is_new] = moves_.try_emplace(proposal.extent, proposal);
-      if (is_new) running->second.task.spawn(run_move(running->second));
+      start_move(proposal);
       has_proposed = true;
     }
   }
@@ -37,7 +38,7 @@ std::vector<Rebalancer::Proposal> Rebalancer::select_moves() {
   const Settings& settings = controller_.get_map().get_settings();
   if (!controller_.check_reconciled()) return {};
   const size_t running_count = std::ranges::count_if(moves_, [](const auto& element) {
-    return element.second.state == RunningMove::State::moving;
+    return element.second.state <= RunningMove::State::moving;
   });
   std::vector<Proposal> proposals;
   const auto append_proposals = [&](auto select) {
@@ -50,7 +51,9 @@ std::vector<Rebalancer::Proposal> Rebalancer::select_moves() {
     if (is_idle) append_proposals(&RebalanceSelector::select_class_moves);
   }
   if (get_now() >= start_time_ && is_idle && settings.is_rebalancing_enabled) {
+    const size_t other_count = proposals.size();
     append_proposals(&RebalanceSelector::select_moves);
+    has_proposed_leveling_ |= proposals.size() > other_count;
   }
   return proposals;
 }
@@ -82,11 +85,33 @@ void Rebalancer::interrupt_moves() {
   start_time_ = get_now() + RebalanceSelector::kSettlingTime;
 }
 
+void Rebalancer::start_move(const Proposal& proposal,
+                            std::optional<std::vector<ExtentId>> alternatives) {
+  const auto [running, is_new] =
+      moves_.try_emplace(proposal.extent, proposal, std::move(alternatives));
+  if (is_new) running->second.task.spawn(run_move(running->second));
+}
+
+/// The map does not show which extents are empty, and most of those of a disk can be.
+void Rebalancer::start_alternative(RunningMove& running) {
+  Proposal proposal = running.proposal;
+  std::vector<ExtentId> extents = running.alternatives
+                                      ? std::move(*running.alternatives)
+                                      : selector_.list_alternatives(proposal.source);
+  while (!extents.empty()) {
+    proposal.extent = extents.back();
+    extents.pop_back();
+    if (moves_.contains(proposal.extent) || !selector_.can_move(proposal)) continue;
+    start_move(proposal, std::move(extents));
+    return;
+  }
+}
+
 Task<void> Rebalancer::run_move(RunningMove& running) {
   const Proposal& proposal = running.proposal;
   uint64_t departing_bytes = 0;
   const ScopeExit end_departure([&] { departing_bytes_[proposal.source] -= departing_bytes; });
-  if (const Result<void> result = co_await move_extent(proposal, departing_bytes)) {
+  if (const Result<void> result = co_await move_extent(running, departing_bytes)) {
     ++completed_count_;
   } else {
     reachability_.report_failure(proposal.extent, result.error(), 1);
@@ -97,15 +122,27 @@ Task<void> Rebalancer::run_move(RunningMove& running) {
 }
 
 /// Sets `departing_bytes` to what it has added to `departing_bytes_`.
-Task<Result<void>> Rebalancer::move_extent(const Proposal& proposal, uint64_t& departing_bytes) {
+Task<Result<void>> Rebalancer::move_extent(RunningMove& running, uint64_t& departing_bytes) {
+  const Proposal& proposal = running.proposal;
   const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(proposal.extent));
   const uint64_t size_bytes =
       EVAC_CO_TRY(co_await controller_.replicas.query_extent_size(proposal.extent, observed));
+  if (size_bytes == 0 && proposal.source != DiskId::none) {
+    start_alternative(running);
+    co_return make_error(ErrorCode::conflict, "extent={} is empty", proposal.extent);
+  }
+  // Meanwhile the extent belongs to the scheduler, because a client can start a transition.
   while (scheduler_load_ < (proposal.makes_room ? SchedulerLoad::copying : SchedulerLoad::idle)) {
     co_await load_decreased_.wait();
   }
-  const Urgency urgency{.priority =
-                            proposal.makes_room ? IoPriority::evacuation : IoPriority::rebalance};
+  if (EVAC_CO_TRY(controller_.observe_entry(proposal.extent)).entry.epoch != observed.entry.epoch ||
+      observed.entry.is_moving()) {
+    co_return make_error(ErrorCode::conflict, "extent={} has changed", proposal.extent);
+  }
+  running.state = RunningMove::State::moving;
+  const Urgency urgency{
+      .priority = proposal.makes_room ? IoPriority::evacuation : IoPriority::rebalance,
+      .makes_room = proposal.makes_room};
   ExtentMove move(controller_, proposal.extent, urgency, size_bytes);
   if (proposal.source == DiskId::none) {
     EVAC_CO_TRY(co_await move.plan());
@@ -131,9 +168,8 @@ bool Rebalancer::improves_balance(const Proposal& proposal, uint64_t size_bytes)
   const DiskId source = proposal.source;
   const DiskId target = proposal.target;
   if (proposal.makes_room && !is_overfull(fleet, source, departing_bytes_[source])) return false;
-  return size_bytes > 0 &&
-         get_fill_level(fleet, source) - get_share(source, departing_bytes_[source] + size_bytes) >=
-             get_fill_level(fleet, target) + get_share(target, size_bytes);
+  return get_fill_level(fleet, source) - get_share(source, departing_bytes_[source] + size_bytes) >=
+         get_fill_level(fleet, target) + get_share(target, size_bytes);
 }
 
 }  // namespace evac

@@ -39,17 +39,22 @@ class Rebalancer {
   using Proposal = RebalanceSelector::Proposal;
 
   struct RunningMove {
-    enum class State : uint8_t { moving, awaiting_report, ended };
+    enum class State : uint8_t { preparing, moving, awaiting_report, ended };
 
     Proposal proposal;
+    /// The extents to try next if that of `proposal` is empty. Unset until one was empty.
+    std::optional<std::vector<ExtentId>> alternatives;
     TimePoint start_time = get_now();
-    State state = State::moving;
+    State state = State::preparing;
     TaskScope task;
   };
 
   std::vector<Proposal> select_moves();
+  /// Does nothing if `moves_` has the extent.
+  void start_move(const Proposal& proposal, std::optional<std::vector<ExtentId>> alternatives = {});
+  void start_alternative(RunningMove& running);
   Task<void> run_move(RunningMove& running);
-  Task<Result<void>> move_extent(const Proposal& proposal, uint64_t& departing_bytes);
+  Task<Result<void>> move_extent(RunningMove& running, uint64_t& departing_bytes);
   bool improves_balance(const Proposal& proposal, uint64_t size_bytes);
 
   ControllerState& controller_;
@@ -63,6 +68,8 @@ class Rebalancer {
   /// The data that moves are taking off each disk, until its reports show that.
   std::map<DiskId, uint64_t> departing_bytes_;
   size_t completed_count_ = 0;
+  /// Since `completed_count_` was reset, a move was proposed that `start_time_` governs.
+  bool has_proposed_leveling_ = false;
   std::map<ExtentId, RunningMove> moves_;
 };
 

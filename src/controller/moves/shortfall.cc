@@ -32,8 +32,8 @@ size_t count_racks(const Fleet& fleet, DiskKind kind) {
 
 }  // namespace
 
-void Shortfall::add_copy(DiskId disk, uint64_t size_bytes) {
-  disk_bytes_[disk] += size_bytes;
+void Shortfall::add_copy(DiskId disk, uint64_t size_bytes, DiskClass disk_class) {
+  disk_bytes_[disk_class.value_or(fleet_.get_disk(disk).record.kind)][disk] += size_bytes;
   largest_copy_bytes_ = std::max(largest_copy_bytes_, size_bytes);
 }
 
@@ -43,8 +43,7 @@ void Shortfall::add_copy(DiskId disk, uint64_t size_bytes) {
 void Shortfall::add_racks(DiskKind kind, std::vector<RackShortfall>& shortfalls) const {
   std::map<std::string, uint64_t> rack_bytes;
   uint64_t total_bytes = 0;
-  for (const auto& [disk, byte_count] : disk_bytes_) {
-    if (fleet_.get_disk(disk).record.kind != kind) continue;
+  for (const auto& [disk, byte_count] : disk_bytes_[kind]) {
     rack_bytes[fleet_.get_disk(disk).record.rack] += byte_count;
     total_bytes += byte_count;
   }

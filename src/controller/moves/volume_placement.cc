@@ -32,7 +32,13 @@ uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume)
 }  // namespace
 
 Result<void> check_disk_class(const FailureDomains& domains, DiskKind kind) {
-  if (domains.can_hold_extents(kind)) return {};
+  if (domains.can_hold_extents(kind)) {
+    if (!domains.is_retired(kind)) return {};
+    return make_error(
+        ErrorCode::invalid_argument,
+        "all disks of class={} are draining or drained; use class={}, or `evac disk undrain`",
+        get_kind_name(kind), get_kind_name(get_other_kind(kind)));
+  }
   const FailureDomains::KindGroup& group = domains.get_group(kind);
   return make_error(
       ErrorCode::invalid_argument,
@@ -45,7 +51,11 @@ Result<void> check_disk_class(const FailureDomains& domains, DiskKind kind) {
 
 DiskClass choose_default_class(const FailureDomains& domains) {
   for (const DiskKind kind : kDiskKinds) {
-    if (domains.can_hold_extents(kind)) return kind;
+    if (domains.can_receive_extents(kind)) return kind;
+  }
+  for (const DiskKind kind : kDiskKinds) {
+    if (domains.can_hold_extents(kind) && domains.get_group(kind).expected_server_count > 0)
+      return kind;
   }
   return std::nullopt;
 }

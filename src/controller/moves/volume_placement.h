@@ -7,7 +7,8 @@ namespace evac {
 
 /// Returns an error that names what is missing, unless the disks of `kind` can hold a volume.
 Result<void> check_disk_class(const FailureDomains& domains, DiskKind kind);
-/// Returns the first kind whose disks can hold a volume.
+/// Returns the first kind whose unflagged disks can hold a volume, or else the first that can
+/// together with its flagged ones.
 DiskClass choose_default_class(const FailureDomains& domains);
 
 /// Sets the stripes of a new volume. An absent value is the default for its size and cluster.

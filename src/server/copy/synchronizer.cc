@@ -49,11 +49,9 @@ Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, Synchr
 
 }  // namespace
 
-Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, HostedDisk& disk,
-                                                          std::shared_ptr<Replica> replica,
-                                                          IoPriority priority,
-                                                          DiskId preferred_source,
-                                                          TimePoint deadline, bool keeps_reserve) {
+Task<Result<SynchronizationProgress>> synchronize_replica(
+    ShardState& shard, HostedDisk& disk, std::shared_ptr<Replica> replica, IoPriority priority,
+    DiskId preferred_source, TimePoint deadline, bool keeps_reserve, bool ignores_pause) {
   uint32_t copied_block_count = 0;
   // The requests of a running job keep their priority, and can wait for many seconds.
   if (replica->job && !replica->job->result && is_more_urgent(priority, replica->job->priority)) {
@@ -71,6 +69,7 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
     ++job->source_change_count;
   }
   job->keeps_reserve = keeps_reserve;
+  job->ignores_pause = ignores_pause;
   ++job->waiter_count;
   const ScopeExit leave([&] {
     --job->waiter_count;

@@ -16,6 +16,7 @@ struct SynchronizationProgress {
 /// or `deadline` passes. See docs/design/synchronization.md.
 Task<Result<SynchronizationProgress>> synchronize_replica(
     ShardState& shard, HostedDisk& disk, std::shared_ptr<Replica> replica, IoPriority priority,
-    DiskId preferred_source, TimePoint deadline, bool keeps_reserve = false);
+    DiskId preferred_source, TimePoint deadline, bool keeps_reserve = false,
+    bool ignores_pause = false);
 
 }  // namespace evac

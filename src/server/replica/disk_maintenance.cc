@@ -19,6 +19,10 @@ constexpr Duration kMaximumMaintenanceRetryDelay = 500ms;
 constexpr Duration kReadQuorumTimeout = 50ms;
 /// A prefetch, or a read whose caller has gone, marks a block as corrupt without a notification.
 constexpr Duration kDamagePollInterval = 5s;
+/// The peers of the unverified replicas are queried at this interval, plus a time for each replica.
+constexpr Duration kCopyCountInterval = 1s;
+constexpr Duration kCopyCountIntervalPerExtent = 1ms;
+constexpr Duration kCopyCountTimeout = 500ms;
 
 /// An unconfirmed or unassigned extent has no replica, so no peer has verified its blocks.
 bool are_all_extents_verified(const HostedDisk& disk) {
@@ -125,6 +129,59 @@ Task<void> verify_expedited_replicas(ShardState& shard, HostedDisk& disk) {
   }
 }
 
+/// Returns true if each copy set of `replica` has two other members that are verified. A new member
+/// has to copy the whole extent, so it also counts the members of `current` that verify themselves.
+Task<bool> query_second_copy(ShardState& shard, DiskId disk, const Replica& replica) {
+  const ObservedEntry observed{replica.entry,
+                               std::max(shard.view.get_revision(), replica.offer_revision)};
+  const ExtentEntry& entry = observed.entry;
+  TableSet tables;
+  const auto is_copy = [&](DiskId member) {
+    const auto table = tables.get_tables().find(member);
+    return member != disk && table != tables.get_tables().end() &&
+           (table->second.response.status.is_verified || table->second.response.is_joining ||
+            !contains_disk(entry.current, disk));
+  };
+  const auto has_second_copy = [&](const ReplicaSet& members) {
+    return !contains_disk(members, disk) ||
+           std::cmp_greater_equal(std::ranges::count_if(members, is_copy), kMajority);
+  };
+  ReplicaRound round(shard.directory, replica.extent, observed);
+  tables.request_tables(round, entry.get_members(), {.is_estimate = true});
+  const TimePoint deadline = get_now() + kCopyCountTimeout;
+  while (!std::ranges::all_of(entry.get_copy_sets(), has_second_copy)) {
+    if (round.get_pending_disks().empty() || !co_await round.wait_for_progress(deadline)) {
+      co_return round.get_redirect().has_value();
+    }
+  }
+  co_return true;
+}
+
+/// While an extent has one verified copy, its verification outranks clients, and does not wait for
+/// the synchronizations of other extents.
+Task<void> verify_second_copies(ShardState& shard, HostedDisk& disk) {
+  while (!disk.store->has_failed()) {
+    while (disk.unverified_extents.empty()) co_await disk.degraded.wait();
+    co_await sleep_for(kCopyCountInterval +
+                       kCopyCountIntervalPerExtent * disk.unverified_extents.size());
+    const std::vector<ExtentId> extents(disk.unverified_extents.begin(),
+                                        disk.unverified_extents.end());
+    std::ignore = co_await run_concurrently(
+        extents.size(), kMaintainedExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
+          const ExtentId extent = extents[index];
+          const auto is_unverified = [&] { return disk.unverified_extents.contains(extent); };
+          if (is_unverified() &&
+              !co_await query_second_copy(shard, disk.id, *disk.replicas.at(extent)) &&
+              is_unverified()) {
+            std::ignore =
+                co_await synchronize_replica(shard, disk, disk.replicas.at(extent),
+                                             IoPriority::critical, DiskId::none, TimePoint::max());
+          }
+          co_return {};
+        });
+  }
+}
+
 }  // namespace
 
 Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
@@ -139,6 +196,7 @@ Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   tasks.spawn(evict_full_replicas(shard, disk));
   tasks.spawn(clear_salvage_mark(disk));
   tasks.spawn(verify_expedited_replicas(shard, disk));
+  tasks.spawn(verify_second_copies(shard, disk));
   tasks.spawn(run_scrubber(shard, disk));
   tasks.spawn(disk.monitor.run(shard.view.get_report_signal()));
   co_await tasks.join();

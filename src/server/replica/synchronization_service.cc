@@ -187,7 +187,7 @@ Task<Result<SynchronizeRequest::Response>> SynchronizationService::synchronize(
   if (target.is_stale()) co_return SynchronizeRequest::Response{target.make_status()};
   Result<SynchronizationProgress> progress = co_await synchronize_replica(
       shard_, *target.disk, target.replica, request.priority, request.preferred_source,
-      get_now() + kSynchronizePollInterval, request.keeps_reserve);
+      get_now() + kSynchronizePollInterval, request.keeps_reserve, request.ignores_pause);
   // After a crash, a member with the former entry would confirm it to a rebuild of the map. A new
   // member needs a stored entry to be continuous, and has committed it unless it has no block.
   if (progress && progress->is_complete &&

@@ -31,7 +31,10 @@ class TrimReclaimer {
       co_await sleep_for(kUrgentPassInterval);
       const TrimPressure pressure = disk_.store->get_trim_pressure();
       if (pressure > std::exchange(previous_pressure, pressure)) {
-        for (auto& [extent, candidate] : candidates_) candidate.retry_time = {};
+        for (auto& [extent, candidate] : candidates_) {
+          candidate.retry_time = {};
+          candidate.retry_delay = kUrgentPassInterval;
+        }
       }
       const bool is_urgent = pressure != TrimPressure::none;
       if (!disk_.is_loaded || (!is_urgent && get_now() < pass_time + kPassInterval)) {
@@ -64,6 +67,12 @@ class TrimReclaimer {
             get_now() >= candidate.observation_time + kSharedWriteLifetime);
   }
 
+  /// A refused attempt would double the retry delay, which would then outlast the transition.
+  bool is_moving(ExtentId extent) const {
+    const auto found = disk_.replicas.find(extent);
+    return found != disk_.replicas.end() && found->second->entry.is_moving();
+  }
+
   void update_candidates(TrimPressure pressure) {
     std::map<ExtentId, Candidate> previous = std::exchange(candidates_, {});
     for (const TrimmedExtent& trimmed : disk_.store->list_trimmed_extents()) {
@@ -86,7 +95,7 @@ class TrimReclaimer {
       const uint32_t minimum_count =
           is_urgent ? 0 : shard_.view.get_extent_blocks(extent.volume) / kTrimmedShareDivisor;
       if (candidate.trimmed.record_count >= minimum_count && candidate.retry_time <= get_now() &&
-          permits_fence(candidate, pressure)) {
+          permits_fence(candidate, pressure) && !is_moving(extent)) {
         selected.push_back(&candidate);
       }
     }

@@ -118,6 +118,67 @@ TEST_F(DiskClassTest, ClassInTwoRacksTakesItsExtentsAndKeepsThem) {
   EXPECT_FALSE(fleet.get_domains().has_three_racks_per_class());
 }
 
+TEST_F(DiskClassTest, DrainEntersClassInTwoRacks) {
+  add_ssds(3);
+  change_disk(7, [](DiskRecord& record) { record.rack = "rack-1"; });
+  set_disk_class(DiskKind::ssd);
+  for (const uint32_t number : {1, 2, 3, 4}) flag_disk(number);
+  ExtentEntry entry{Epoch::first, make_set(2, 3, 4)};
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    entry.current = make_placement().choose_drain_set(entry, kMiB);
+  }
+  EXPECT_EQ(entry.current, make_set(5, 6, 7));
+}
+
+TEST_F(DiskClassTest, NewVolumeAvoidsAKindWhoseDisksAreFlagged) {
+  for (const uint32_t number : {1, 2}) flag_disk(number);
+  EXPECT_EQ(choose_default_class(fleet.get_domains()), DiskKind::hdd);
+  add_ssds(3);
+  EXPECT_EQ(choose_default_class(fleet.get_domains()), DiskKind::ssd);
+  EXPECT_TRUE(check_disk_class(fleet.get_domains(), DiskKind::hdd));
+  for (const uint32_t number : {3, 4}) flag_disk(number);
+  EXPECT_FALSE(check_disk_class(fleet.get_domains(), DiskKind::hdd));
+}
+
+TEST_F(DiskClassTest, OnlyVolumeInTheTrashLeavesAClassThatIsRetired) {
+  add_ssds(4);
+  set_disk_class(DiskKind::hdd);
+  VolumeRecord volume = *get_map().find_volume(kVolume);
+  const ExtentEntry entry{Epoch::first, make_set(1, 2, 3)};
+  const auto choose_drain_set = [&](VolumeState state) {
+    volume.state = state;
+    set_volume(volume);
+    return make_placement().choose_drain_set(entry, kMiB);
+  };
+  flag_disk(1);
+  EXPECT_EQ(choose_drain_set(VolumeState::trashed), make_set(2, 3, 4));
+  flag_disk(4);
+  EXPECT_EQ(choose_drain_set(VolumeState::ready), entry.current);
+  EXPECT_GT(choose_drain_set(VolumeState::trashed).back(), DiskId{4});
+}
+
+TEST_F(DiskClassTest, SelectsExtentsWhoseExtentSizeExceedsTheRoomOfTheClass) {
+  add_ssds(3);
+  add_extents(make_set(1, 2, 3), 2);
+  set_disk_class(DiskKind::ssd);
+  for (const uint32_t number : {5, 6, 7}) set_used_bytes(number, 80 * kMiB - kBlockSize);
+  EXPECT_EQ(selector.select_class_moves().size(), 2U);
+  for (const uint32_t number : {5, 6, 7}) set_used_bytes(number, 80 * kMiB);
+  EXPECT_TRUE(selector.select_class_moves().empty());
+}
+
+TEST_F(DiskClassTest, DegradedExtentStopsNoOtherExtentOfItsDisks) {
+  add_ssds(3);
+  add_extents(make_set(1, 2, 3), 2);
+  set_disk_class(DiskKind::ssd);
+  DiskReport& report = fleet.get_disk(DiskId{1}).report;
+  report.degraded_extent_count = 1;
+  report.degraded_extents = {{kVolume, 0}};
+  const auto proposals = selector.select_class_moves();
+  ASSERT_EQ(proposals.size(), 1U);
+  EXPECT_EQ(proposals[0].extent.index, 1U);
+}
+
 TEST_F(DiskClassTest, SharesOfBatchesAndCapacityCountOneKind) {
   add_disks(20);
   add_ssds(3);
@@ -130,6 +191,13 @@ TEST_F(DiskClassTest, SharesOfBatchesAndCapacityCountOneKind) {
 
   Shortfall shortfall(fleet);
   shortfall.add_copy(DiskId{25}, kMiB);
+  EXPECT_EQ(shortfall.list_racks().at(0).disk_class, DiskKind::ssd);
+}
+
+TEST_F(DiskClassTest, ShortfallNamesTheClassOfTheVolume) {
+  add_ssds(3);
+  Shortfall shortfall(fleet);
+  shortfall.add_copy(DiskId{1}, kMiB, DiskKind::ssd);
   EXPECT_EQ(shortfall.list_racks().at(0).disk_class, DiskKind::ssd);
 }
 

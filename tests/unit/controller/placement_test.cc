@@ -214,6 +214,30 @@ TEST_F(PlacementTest, UnverifiedPeerCancelsGracePeriodUnlessItsServerHasJustStar
   EXPECT_EQ(find_move_kind(), MoveKind::early_repair);
 }
 
+TEST_F(PlacementTest, VerificationTimeStartsWhenThePeerIsOfflineAndWithEachVerifiedReplica) {
+  add_disks(3);
+  const FleetDisk& disk = fleet.get_disk(DiskId{2});
+  const auto report_unverified = [&](uint32_t extent_count) {
+    DiskReport report = disk.report;
+    report.degraded_extent_count = extent_count;
+    fleet.record_heartbeat({.shard_instance = disk.record.shard_instance, .disks = {report}},
+                           auto(disk.session->peer));
+  };
+  change_disk(2, [](DiskRecord& record) { record.shard_instance = get_random().draw_uuid(); });
+  fleet.get_disk(DiskId{2}).report.disk = DiskId{2};
+  fleet.get_disk(DiskId{2}).session->peer = fleet.get_disk(DiskId{3}).session->peer;
+  report_unverified(1000);
+  advance_time(5s);
+  set_presence(1, DiskPresence::offline);
+  for (const uint32_t extent_count : {900, 800, 800}) {
+    EXPECT_EQ(classify_entry(), std::nullopt);
+    advance_time(2s);
+    report_unverified(extent_count);
+  }
+  advance_time(1s);
+  EXPECT_EQ(find_move_kind(), MoveKind::early_repair);
+}
+
 TEST_F(PlacementTest, PausedDrainStaysPausedWhileItsServerRestarts) {
   add_disks(4);
   flag_disk(1);
