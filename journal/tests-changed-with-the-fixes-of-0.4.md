@@ -68,3 +68,8 @@ One attempt had accepted the first disk while the second was being reopened, so 
 ## Isolation of tenants
 
 `role_methods.py` permits `append_audit` to gateways, which now report the opens that they refuse. `test_rotations_introduce_and_replace_the_key` also checks `plaintext_map`.
+
+## Space
+
+`reads_of_holes_hang_beside_absent_server.py` reads every other block, because its sequential reads now succeed; it is still expected to fail.
+`CapacityForecastTest::has_check` passes the classes to the checks, as `status` does.

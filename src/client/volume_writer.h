@@ -74,6 +74,8 @@ class VolumeWriter {
     /// The lowest and the highest version that a replica can have stored.
     std::optional<Version> first_sent_version;
     Version last_sent_version;
+    /// WriteOutcomeUnknown::can_be_accepted of any of those versions.
+    bool can_be_accepted = false;
     /// The layer of all its versions of `layer_generation`, which is none until the first send.
     Layer layer = Layer::base;
     Generation layer_generation = Generation::none;

@@ -38,8 +38,8 @@ struct WriteRejected {
 /// A replica can hold the write, or still receive it.
 struct WriteOutcomeUnknown {
   Error cause;
-  /// A member has had no space for the data, which another one can have stored.
-  bool is_partly_refused = false;
+  /// The write has data that some member has not refused, and ErrorCode::no_space needs its undo.
+  bool can_be_accepted = false;
 };
 using WriteOutcome = std::variant<WriteAcknowledged, WriteRejected, WriteOutcomeUnknown>;
 

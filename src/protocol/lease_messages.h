@@ -12,6 +12,7 @@ inline constexpr Duration kLeaseLifetime = 2s;
 /// ErrorCode::no_space. A repetition renews the lease.
 struct LeaseSpaceRequest {
   static constexpr Method kMethod = Method::lease_space;
+  static constexpr size_t kPositionalFieldCount = 5;
   struct Response {
     ReplicaStatus status;
   };
@@ -23,6 +24,8 @@ struct LeaseSpaceRequest {
   /// Those of the write.
   Version version;
   Layer layer = Layer::base;
+  /// Ends the lease instead, because another member has refused the write.
+  bool is_release = false;
 };
 
 }  // namespace evac

@@ -22,12 +22,15 @@ struct VolumeTally {
   uint64_t largest_extent_block_count = 0;
   /// The most records below the heads of one extent, with the trims.
   uint64_t largest_retained_record_count = 0;
+  /// The trim records below the heads.
+  uint64_t retained_trim_count = 0;
 };
 
 inline void add_tally(VolumeTally& total, const VolumeTally& part) {
   total.block_count += part.block_count;
   total.extent_count += part.extent_count;
   total.retained_block_count += part.retained_block_count;
+  total.retained_trim_count += part.retained_trim_count;
   total.largest_extent_block_count =
       std::max(total.largest_extent_block_count, part.largest_extent_block_count);
   total.largest_retained_record_count =

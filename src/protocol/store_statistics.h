@@ -43,6 +43,8 @@ struct StoreUsage {
   uint64_t held_bytes = 0;
   /// Trim records have brought the index to the size from which they are reclaimed urgently.
   bool is_index_filling = false;
+  /// The trim records that snapshots retain take a quarter of the index.
+  bool has_excess_retained_trims = false;
 };
 
 /// A disk is stalled once a device request has taken this long.

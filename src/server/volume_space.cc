@@ -32,10 +32,11 @@ std::vector<VolumeTally> measure_volumes(const ShardState& shard,
       if (select_counting_member(replica->entry, request.unavailable_disks) != disk->id) continue;
       const ExtentSummary summary = disk->store->get_summary(extent);
       const uint64_t retained_count = summary.retained.data_block_count;
-      add_tally(
-          totals.try_emplace(extent.volume, extent.volume).first->second,
-          {extent.volume, summary.data_block_count, 1, retained_count,
-           summary.data_block_count + retained_count, disk->store->count_retained_records(extent)});
+      const uint64_t record_count = disk->store->count_retained_records(extent);
+      add_tally(totals.try_emplace(extent.volume, extent.volume).first->second,
+                {extent.volume, summary.data_block_count, 1, retained_count,
+                 summary.data_block_count + retained_count, record_count,
+                 record_count - std::min(record_count, retained_count)});
     }
   }
   std::vector<VolumeTally> tallies;

@@ -77,3 +77,17 @@ def test_drain_is_blocked_but_repair_leaves_the_class(start_cluster):
         result = cluster.run("volume", *command, expected_status=1)
         assert "class=ssd needs ssd disks on 3 servers" in result.stderr
     cluster.run("volume", "set-class", "index", "tape", expected_status=2)
+
+
+def test_set_class_refuses_volumes_that_exceed_the_class_together(start_cluster):
+    cluster = start_cluster(servers=3, racks=3, disks_per_server=2, ssd_disks_per_server=1,
+                            disk_size="64MiB")
+    cluster.run("evacuation", "pause")
+    for name in ("first", "second"):
+        cluster.run("volume", "create", name, "--size=32MiB", "--reserve")
+    cluster.run("volume", "create", "thin", "--size=1GiB")
+    cluster.run("volume", "set-class", "first", "ssd")
+    result = cluster.run("volume", "set-class", "second", "ssd", expected_status=1)
+    assert "no space to move 32" in result.stderr
+    assert cluster.run_json("volume", "show", "second")["class"] == "hdd"
+    cluster.run("volume", "set-class", "thin", "ssd")

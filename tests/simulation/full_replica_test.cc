@@ -1,6 +1,7 @@
 // No replica stores a write that a full one refuses. If one does nevertheless, that write must not
 // block reads, verification or repair.
 
+#include "map/quorum.h"
 #include "protocol/disk_directory.h"
 #include "protocol/lease_messages.h"
 #include "protocol/range_messages.h"
@@ -286,6 +287,75 @@ TEST_F(FullReplicaTest, BlockThatOneMemberHasStoredIsReadAfterABarrier) {
     const Generation generation = map.find_volume(extent.volume)->generation;
     EVAC_CO_TRY(co_await volume->read(0, kBlockSize));
     EXPECT_GT(map.find_volume(extent.volume)->generation, generation);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, RefusalAboveAFenceUndoesTheVersionBelowIt) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    TaskScope write;
+    write.spawn(write_without_lease(client, *volume, kFittingBlockCount));
+    co_await sleep_for(100ms);
+    EXPECT_FALSE(find_pages(find_large_disk(), 2).empty());
+    const Generation generation = map.find_volume(extent.volume)->generation;
+    const WriteFence fence{Version::make_exclusive(generation, kFittingBlockCount + 1),
+                           map.get_revision()};
+    EVAC_CO_TRY(co_await commit_entry(map.find_entry(extent)->raise_fence(fence)));
+    // The first version leases this space, and so learns of the fence. The second one finds none.
+    EVAC_CO_TRY(co_await volume->write_zeroes(0, kBlockSize));
+    co_await write.join();
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * (kFittingBlockCount - 1));
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, ProbeOfAMemberThatWasUnavailableCarriesNoData) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    fabric.reset_connections(get_server(find_large_disk()).get_host(), 1);
+    co_await sleep_for(10ms);
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, kFittingBlockCount, 1)), 0);
+    EXPECT_TRUE(find_pages(find_large_disk(), 2).empty());
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, RefusedWriteReleasesTheLeasesOfTheOtherMembers) {
+  cluster.get_slots()[1].image->size_bytes = 65 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, kFittingBlockCount, kRefusedBlockCount)),
+              0);
+    // The further MiB gives the clients 14 blocks.
+    const Generation generation = map.find_volume(extent.volume)->generation;
+    const LeaseSpaceRequest request{
+        {}, kBlockCount - 14, 14, Version::make_exclusive(generation, 1U << 20)};
+    EVAC_CO_TRY(co_await call_replica(client, map.list_server_disks("server-1").at(0)->id,
+                                      generation, request));
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, WriteIsAcknowledgedWhileItsExtentLeavesTwoFullDisks) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_rebalancing_enabled = false}));
+    for (const DiskId disk : list_small_disks()) {
+      RpcClient& server = client.get_connections().get_client(map.find_disk(disk)->address);
+      EVAC_CO_TRY(co_await server.call(AddDiskRequest{"added", 128 * kMiB}));
+    }
+    co_await sleep_for(kStartTime);
+    for (const size_t index : {3, 4})
+      cluster.inject_faults(cluster.get_slots()[index], {.latency = 10ms});
+    EVAC_CO_TRY(co_await volume->write(kFittingBlockCount * kBlockSize, make_block(2)));
+    const ExtentEntry moving = *map.find_entry(extent);
+    EXPECT_EQ(moving.current, entry.current);
+    EXPECT_FALSE(share_majority(moving.current, moving.get_write_set()));
+    while (map.find_entry(extent)->is_moving()) co_await sleep_for(100ms);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 2);
     co_return {};
   });
 }

@@ -112,6 +112,22 @@ void add_limits(const std::vector<DiskLimit>& disks, CapacityStatus& capacity) {
   add_rack_loss(disks, capacity);
 }
 
+/// No drain leaves its class, so the class with the least room limits the data of a storm.
+void limit_storm_to_classes(const Fleet& fleet, const MapState& state, CapacityStatus& capacity) {
+  for (const DiskKind kind : kDiskKinds) {
+    if (fleet.get_domains().get_group(kind).disks.empty()) return;
+  }
+  for (const DiskKind kind : kDiskKinds) {
+    const CapacityStatus part = compute_kind_capacity(fleet, state, kind);
+    if (part.stored_bytes == 0) continue;
+    const uint64_t other_bytes =
+        capacity.stored_bytes - std::min(capacity.stored_bytes, part.stored_bytes);
+    capacity.storm_limit_bytes =
+        std::min(capacity.storm_limit_bytes,
+                 part.storm_limit_bytes > 0 ? other_bytes + part.storm_limit_bytes : 0);
+  }
+}
+
 void add_growth(const DataGrowth& growth, CapacityStatus& capacity) {
   if (growth.weighted_seconds < to_seconds(kMinimumGrowthObservation)) return;
   const double bytes_per_second = growth.weighted_bytes / growth.weighted_seconds;
@@ -149,6 +165,7 @@ CapacityStatus compute_capacity_status(const Fleet& fleet, const MapState& state
   const std::vector<DiskLimit> disks = list_disk_limits(fleet, std::nullopt);
   if (disks.empty()) return capacity;
   add_limits(disks, capacity);
+  limit_storm_to_classes(fleet, state, capacity);
   add_growth(growth, capacity);
   return capacity;
 }
@@ -158,6 +175,10 @@ CapacityStatus compute_kind_capacity(const Fleet& fleet, const MapState& state, 
   const std::vector<DiskLimit> disks = list_disk_limits(fleet, kind);
   if (!disks.empty()) add_limits(disks, capacity);
   return capacity;
+}
+
+uint64_t compute_planned_limit(const Fleet& fleet, DiskKind kind) {
+  return compute_data_limit(list_disk_limits(fleet, kind), &DiskLimit::planned_bytes);
 }
 
 }  // namespace evac

@@ -13,5 +13,7 @@ void sample_growth(const Fleet& fleet, const MapState& state, DataGrowth& growth
 CapacityStatus compute_capacity_status(const Fleet& fleet, const MapState& state);
 /// Likewise for the disks of one kind, without the growth.
 CapacityStatus compute_kind_capacity(const Fleet& fleet, const MapState& state, DiskKind kind);
+/// Returns the most data that planned moves can bring to the disks of `kind`, counting one copy.
+uint64_t compute_planned_limit(const Fleet& fleet, DiskKind kind);
 
 }  // namespace evac

@@ -23,13 +23,21 @@ Task<Result<uint64_t>> ReplicaCaller::query_extent_size(ExtentId extent,
       volume == nullptr ? 0
                         : VolumeLayout(*cache_.get_state().get_cluster(), *volume)
                               .count_extent_blocks(extent.index, volume->reserved_bytes);
-  const uint64_t stored_size = EVAC_CO_TRY(co_await query_stored_size(extent, observed, true));
-  co_return std::max(stored_size, uint64_t{reserved_count} * kBlockSize);
+  ExtentSummary summary = EVAC_CO_TRY(co_await query_summary(extent, observed, true));
+  summary.data_block_count = std::max(summary.data_block_count, reserved_count);
+  co_return summary.count_stored_blocks() * kBlockSize;
 }
 
 Task<Result<uint64_t>> ReplicaCaller::query_stored_size(ExtentId extent,
                                                         const ObservedEntry& observed,
                                                         bool is_estimate) {
+  const ExtentSummary summary = EVAC_CO_TRY(co_await query_summary(extent, observed, is_estimate));
+  co_return summary.count_stored_blocks() * kBlockSize;
+}
+
+Task<Result<ExtentSummary>> ReplicaCaller::query_summary(ExtentId extent,
+                                                         const ObservedEntry& observed,
+                                                         bool is_estimate) {
   DiskList members(observed.entry.current.begin(), observed.entry.current.end());
   std::ranges::copy(observed.entry.synchronized_members, std::back_inserter(members));
   std::ranges::sort(members, {}, [&](DiskId id) {
@@ -41,7 +49,7 @@ Task<Result<uint64_t>> ReplicaCaller::query_stored_size(ExtentId extent,
   for (const DiskId disk : members) {
     auto response =
         co_await call_replica(disk, extent, observed, GetTableRequest{.is_estimate = is_estimate});
-    if (response) co_return response->summary.count_stored_blocks() * kBlockSize;
+    if (response) co_return response->summary;
     last_error = std::move(response).error();
   }
   co_return std::unexpected(last_error);

@@ -44,8 +44,8 @@ class ReplicaCaller {
     co_return make_error(ErrorCode::conflict, "extent={} has changed", extent);
   }
 
-  /// Returns the space that a new member needs: the data of a member of `current`, or the extent's
-  /// reservation.
+  /// Returns the space that a new member needs: the heads of a member of `current` or the extent's
+  /// reservation, whichever is more, and the versions that snapshots retain.
   Task<Result<uint64_t>> query_extent_size(ExtentId extent, const ObservedEntry& observed);
   /// Asks a member of `current` how much data the extent holds. An estimate omits the writes in
   /// progress, which can take a slow disk many seconds.
@@ -61,6 +61,8 @@ class ReplicaCaller {
   Task<void> wait_for_map_push(DiskId disk, Revision revision) const;
 
  private:
+  Task<Result<ExtentSummary>> query_summary(ExtentId extent, const ObservedEntry& observed,
+                                            bool is_estimate);
   /// Returns the next time at which a busy leader sends to the server of `disk`. The requests that
   /// wait for it share one system call, and so do most of their answers.
   TimePoint get_batch_time(DiskId disk) const;

@@ -118,12 +118,14 @@ void assess_placement(const Fleet& fleet, const Outage& outage, Assessment& asse
                   kReplicaCount, writable_servers.size()));
 }
 
-/// A substitute holds space for the whole reserved extent that it joins, and would take it from
-/// other reservations.
-Task<void> assess_reservations(const ControllerState& controller, const Outage& outage,
-                               Assessment& assessment) {
+/// The numbers of the servers with the other two copies of an extent, which no substitute may use.
+using PeerServers = std::set<uint32_t>;
+
+/// Returns the space that the substitutes of the reserved extents of `outage` hold.
+Task<std::map<PeerServers, uint64_t>> sum_substitute_reservations(const ControllerState& controller,
+                                                                  const Outage& outage) {
   const MapState& state = controller.get_map();
-  uint64_t required_bytes = 0;
+  std::map<PeerServers, uint64_t> byte_counts;
   LoopSlicer slicer(kExtentsPerRound);
   for (const DiskId disk : outage.disks) {
     const DiskExtents extents = state.get_disk_extents(disk);
@@ -133,22 +135,50 @@ Task<void> assess_reservations(const ControllerState& controller, const Outage& 
           !contains_disk(entry->get_write_set(), disk)) {
         return;
       }
-      required_bytes += kBlockSize * VolumeLayout(*state.get_cluster(), *volume)
-                                         .count_extent_blocks(extent.index, volume->reserved_bytes);
+      PeerServers peers;
+      for (const DiskId member : entry->get_write_set()) {
+        if (member != disk) peers.insert(controller.fleet.get_disk(member).server_number);
+      }
+      byte_counts[peers] +=
+          kBlockSize * VolumeLayout(*state.get_cluster(), *volume)
+                           .count_extent_blocks(extent.index, volume->reserved_bytes);
     });
     if (slicer.add_steps(extents.size())) co_await yield_round();
   }
+  co_return byte_counts;
+}
+
+/// A substitute holds space for the whole reserved extent that it joins, and would take it from
+/// other reservations. Writes choose their substitutes in any order, so the servers that one extent
+/// can use must have room for all extents that can use them too.
+Task<void> assess_reservations(const ControllerState& controller, const Outage& outage,
+                               Assessment& assessment) {
+  const std::map<PeerServers, uint64_t> demands =
+      co_await sum_substitute_reservations(controller, outage);
+  uint64_t total_required_bytes = 0;
+  for (const auto& [peers, byte_count] : demands) total_required_bytes += byte_count;
   const Fleet& fleet = controller.fleet;
-  uint64_t free_bytes = 0;
+  std::map<uint32_t, uint64_t> free_bytes_by_server;
+  uint64_t total_free_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
     if (!fleet.is_writable(disk) || outage.disks.contains(disk.record.id)) continue;
-    free_bytes += get_free_bytes(fleet, disk.record.id, SpaceClass::repair);
+    const uint64_t free_bytes = get_free_bytes(fleet, disk.record.id, SpaceClass::repair);
+    free_bytes_by_server[disk.server_number] += free_bytes;
+    total_free_bytes += free_bytes;
   }
-  if (required_bytes <= free_bytes) co_return;
-  assessment.hazards.push_back(fmt::format(
-      "reserved volumes could get ENOSPC, because their writes would need required_bytes={} on "
-      "the other disks, which have free_bytes={}",
-      required_bytes, free_bytes));
+  // Of three remaining servers, each is the only choice of its own extents.
+  const bool do_extents_compete = free_bytes_by_server.size() > kReplicaCount;
+  for (const auto& [peers, byte_count] : demands) {
+    const uint64_t required_bytes = do_extents_compete ? total_required_bytes : byte_count;
+    uint64_t free_bytes = total_free_bytes;
+    for (const uint32_t server : peers) free_bytes -= free_bytes_by_server[server];
+    if (required_bytes <= free_bytes) continue;
+    assessment.hazards.push_back(fmt::format(
+        "reserved volumes could get ENOSPC, because their writes would need required_bytes={} on "
+        "the servers without a copy, which have free_bytes={}",
+        required_bytes, free_bytes));
+    co_return;
+  }
 }
 
 /// Returns `hosts` and their numeric addresses, because configurations can mix both forms.

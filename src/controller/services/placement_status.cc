@@ -161,7 +161,21 @@ bool check_free_space(const Fleet& fleet, const MapState& state, DiskClass disk_
   return true;
 }
 
-void check_capacity(const CapacityStatus& capacity, Checks& checks) {
+/// Returns true if it adds a check. `owner` has the disks of `capacity`.
+bool check_data_limit(const char* code, std::string_view owner, const CapacityStatus& capacity,
+                      uint64_t limit_bytes, std::string_view event, Checks& checks) {
+  // With too few servers, no amount of space would help.
+  if (limit_bytes == 0 || capacity.is_within(limit_bytes)) return false;
+  checks.push_back(
+      {code, CheckSeverity::info,
+       fmt::format("{} stores {}, but could hold only {} after {}", owner,
+                   format_size(capacity.stored_bytes), format_size(limit_bytes), event),
+       "Add disks, and keep the racks equal in capacity."});
+  return true;
+}
+
+void check_capacity(const ClusterStatus& status, Checks& checks) {
+  const CapacityStatus& capacity = status.capacity;
   if (capacity.time_until_full && *capacity.time_until_full < kFillingWarningTime &&
       capacity.growth_window >= kFillingObservationTime) {
     checks.push_back({"cluster_filling", CheckSeverity::info,
@@ -170,19 +184,20 @@ void check_capacity(const CapacityStatus& capacity, Checks& checks) {
                                   format_duration(*capacity.time_until_full)),
                       "Add disks to servers in three racks, or delete or trim data."});
   }
-  const auto check_limit = [&](const char* code, uint64_t limit_bytes, std::string_view event) {
-    // With too few servers, no amount of space would help.
-    if (limit_bytes == 0 || capacity.is_within(limit_bytes)) return;
-    checks.push_back(
-        {code, CheckSeverity::info,
-         fmt::format("The cluster stores {}, but could hold only {} after {}",
-                     format_size(capacity.stored_bytes), format_size(limit_bytes), event),
-         "Add disks, and keep the racks equal in capacity."});
+  const auto check_storm = [&](std::string_view owner, const CapacityStatus& part) {
+    return check_data_limit("no_room_for_storm", owner, part, part.storm_limit_bytes,
+                            fmt::format("the drain of its {} largest disks", part.storm_disk_count),
+                            checks);
   };
-  check_limit("no_room_for_storm", capacity.storm_limit_bytes,
-              fmt::format("the drain of its {} largest disks", capacity.storm_disk_count));
-  check_limit("no_room_for_rack_loss", capacity.rack_loss_limit_bytes,
-              fmt::format("the loss of {}", capacity.largest_rack));
+  // A repair can leave its class, but a drain cannot.
+  const auto check_class = [&](const ClassStatus& part) {
+    return check_storm(fmt::format("Class {}", get_kind_name(part.kind)), part.capacity);
+  };
+  if (status.classes.size() < 2 || std::ranges::none_of(status.classes, check_class)) {
+    check_storm("The cluster", capacity);
+  }
+  check_data_limit("no_room_for_rack_loss", "The cluster", capacity, capacity.rack_loss_limit_bytes,
+                   fmt::format("the loss of {}", capacity.largest_rack), checks);
 }
 
 void check_reservations(const Fleet& fleet, Checks& checks) {
@@ -202,13 +217,24 @@ void check_reservations(const Fleet& fleet, Checks& checks) {
                     "Replace the failed disks, add disks, or delete or trim data."});
 }
 
-void check_drain_space(const Fleet& fleet, Checks& checks) {
+void check_indexes(const Fleet& fleet, Checks& checks) {
+  const std::string disks = list_disks(
+      fleet, [](const FleetDisk& disk) { return disk.report.usage.has_excess_retained_trims; });
+  if (disks.empty()) return;
+  checks.push_back({"snapshots_fill_index", CheckSeverity::degraded,
+                    "Trim records that snapshots retain take a quarter of the index of " + disks,
+                    "Delete snapshots of the volumes that trim most. Their further snapshots are "
+                    "refused."});
+}
+
+/// No drain leaves its class, so only the disks of `kind` count. Returns true if it adds a check.
+bool check_drain_space(const Fleet& fleet, DiskKind kind, Checks& checks) {
   const FailureDomains& domains = fleet.get_domains();
   // What each batch holds, and the free space that it would take out of service.
   std::vector<uint64_t> required_bytes(domains.get_batches().size());
   uint64_t free_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (!disk.record.has_capacity()) continue;
+    if (!disk.record.has_capacity() || disk.record.kind != kind) continue;
     const DiskId id = disk.record.id;
     const uint64_t room =
         disk.record.is_flagged() ? 0 : get_free_bytes(fleet, id, SpaceClass::planned_move);
@@ -217,16 +243,19 @@ void check_drain_space(const Fleet& fleet, Checks& checks) {
     free_bytes += room;
   }
   const auto largest = std::ranges::max_element(required_bytes);
-  if (largest == required_bytes.end() || *largest <= free_bytes) return;
+  if (largest == required_bytes.end() || *largest <= free_bytes) return false;
   const FailureDomains::Batch& batch = domains.get_batches()[largest - required_bytes.begin()];
   // `uniform_fleet` reports a fleet of one batch.
-  const auto has_disks = [](const FailureDomains::Batch& other) { return other.disk_count > 0; };
-  if (std::ranges::count_if(domains.get_batches(), has_disks) == 1) return;
+  const auto has_disks = [&](const FailureDomains::Batch& other) {
+    return other.disk_count > 0 && other.kind == kind;
+  };
+  if (std::ranges::count_if(domains.get_batches(), has_disks) == 1) return false;
   checks.push_back({"batch_cannot_drain", CheckSeverity::info,
                     fmt::format("The other disks lack {} to take the data of {}",
                                 format_size(*largest - free_bytes),
                                 describe_batch(batch.model_name, batch.firmware)),
                     "Add disks of another model or firmware."});
+  return true;
 }
 
 }  // namespace
@@ -279,9 +308,12 @@ void check_placement(const Fleet& fleet, const MapState& state, const ClusterSta
       if (fleet.get_domains().can_hold_extents(kind)) check_free_space(fleet, state, kind, checks);
     }
   }
-  check_capacity(status.capacity, checks);
+  check_capacity(status, checks);
   check_reservations(fleet, checks);
-  check_drain_space(fleet, checks);
+  check_indexes(fleet, checks);
+  for (const DiskKind kind : kDiskKinds) {
+    if (check_drain_space(fleet, kind, checks)) break;
+  }
 }
 
 }  // namespace evac

@@ -8,6 +8,7 @@
 #include "controller/moves/extent_size.h"
 #include "controller/moves/volume_placement.h"
 #include "controller/recovery/recovery_checks.h"
+#include "controller/services/class_change.h"
 #include "controller/services/growth_announcement.h"
 #include "controller/services/record_wait.h"
 #include "controller/services/released_names.h"
@@ -296,6 +297,10 @@ Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequ
 
 Task<Result<VolumeRecord>> VolumeService::configure_volume(const ConfigureVolumeRequest& request,
                                                            const RpcServer::Peer& peer) {
+  Result<void> fit;
+  if (request.disk_class) {
+    fit = co_await check_class_space(controller_, request.volume, *request.disk_class);
+  }
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
@@ -304,6 +309,7 @@ Task<Result<VolumeRecord>> VolumeService::configure_volume(const ConfigureVolume
         const std::string previous_encoding = encode_value(settings);
         if (request.disk_class) {
           EVAC_TRY(check_disk_class(controller_.fleet.get_domains(), *request.disk_class));
+          if (settings.disk_class != request.disk_class) EVAC_TRY(fit);
           settings.disk_class = request.disk_class;
         }
         settings.limits = {request.iops.value_or(settings.limits.iops),

@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kLifetimePerDisk = 1ms;
 
-using VolumeTallies = boost::unordered_flat_map<VolumeId, VolumeTally>;
-
 /// `disks` are the members of the measured extents, in ascending order.
 Task<VolumeTallies> collect_tallies(ControllerState& controller, std::vector<DiskId> disks,
                                     VolumeId volume) {
@@ -43,6 +41,16 @@ Task<VolumeTally> measure_volume(ControllerState& controller, VolumeId volume) {
   co_return totals[volume];
 }
 
+Task<VolumeTallies> measure_all_volumes(ControllerState& controller) {
+  std::vector<DiskId> disks;
+  for (const FleetDisk& disk : controller.fleet.get_disks()) {
+    if (!controller.get_map().get_disk_extents(disk.record.id).empty()) {
+      disks.push_back(disk.record.id);
+    }
+  }
+  return collect_tallies(controller, std::move(disks), VolumeId::none);
+}
+
 VolumeUsageService::VolumeUsageService(ControllerState& controller, RpcServer& server)
     : controller_(controller) {
   server.add_method(*this, &VolumeUsageService::list_volume_usage);
@@ -55,18 +63,14 @@ Task<std::shared_ptr<const VolumeUsageTable>> VolumeUsageService::measure_volume
 
   const TimePoint start_time = get_now();
   const MapState& state = controller_.get_map();
-  std::vector<DiskId> disks;
-  for (const FleetDisk& disk : controller_.fleet.get_disks()) {
-    if (!state.get_disk_extents(disk.record.id).empty()) disks.push_back(disk.record.id);
-  }
-  VolumeTallies totals = co_await collect_tallies(controller_, disks, VolumeId::none);
+  VolumeTallies totals = co_await measure_all_volumes(controller_);
 
   VolumeUsageTable table;
   for (const auto& [id, volume] : state.get_volumes()) {
     table[id] = convert_to_usage(totals[id], state.get_extent_count(id));
   }
   table_ = std::make_shared<const VolumeUsageTable>(std::move(table));
-  expiration_time_ = start_time + std::ssize(disks) * kLifetimePerDisk;
+  expiration_time_ = start_time + std::ssize(controller_.fleet.get_disks()) * kLifetimePerDisk;
   co_return table_;
 }
 

@@ -8,6 +8,10 @@ namespace evac {
 /// Asks the shards of one volume. The extents of a shard that does not answer are missing.
 Task<VolumeTally> measure_volume(ControllerState& controller, VolumeId volume);
 
+using VolumeTallies = boost::unordered_flat_map<VolumeId, VolumeTally>;
+/// Likewise for all volumes.
+Task<VolumeTallies> measure_all_volumes(ControllerState& controller);
+
 inline VolumeUsage convert_to_usage(const VolumeTally& tally, uint32_t extent_count) {
   return {tally.block_count * kBlockSize, extent_count - std::min(extent_count, tally.extent_count),
           tally.retained_block_count * kBlockSize};

@@ -42,8 +42,29 @@ Result<void> check_observation(const VolumeRecord& volume, const CreateSnapshotR
                     request.target, kMaximumDeletedUuidCount);
 }
 
+/// Refuses a volume whose retained trim records crowd the index of one of its disks. If every
+/// volume had fewer of them than blocks, the slots would bound their number.
+Task<Result<void>> check_retained_trims(ControllerState& controller, const VolumeRecord& volume) {
+  const auto& disks = controller.fleet.get_disks();
+  const auto crowded = std::ranges::find_if(disks, [&](const FleetDisk& disk) {
+    return disk.report.usage.has_excess_retained_trims && !disk.record.is_lost() &&
+           std::ranges::any_of(controller.get_map().get_disk_extents(disk.record.id),
+                               [&](ExtentId extent) { return extent.volume == volume.id; });
+  });
+  if (crowded == disks.end()) co_return {};
+  const DiskId disk = crowded->record.id;
+  const VolumeTally tally = co_await measure_volume(controller, volume.id);
+  if (tally.retained_trim_count <= tally.block_count + tally.retained_block_count) co_return {};
+  co_return make_error(
+      ErrorCode::no_space,
+      "the snapshots of volume '{}' retain {} trimmed blocks, and such records take "
+      "a quarter of the index of {}; delete older snapshots first",
+      volume.name, tally.retained_trim_count, disk);
+}
+
 Task<Result<void>> check_volume_growth(ControllerState& controller, const VolumeRecord& volume,
                                        bool is_reserved) {
+  if (!is_reserved) EVAC_CO_TRY(co_await check_retained_trims(controller, volume));
   const uint64_t extent_blocks = controller.get_map().get_cluster()->get_extent_blocks(volume);
   // Each snapshot retains at most one version of a block.
   const uint64_t retained_count = volume.snapshots.records.size() * extent_blocks;

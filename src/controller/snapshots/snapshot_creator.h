@@ -14,7 +14,7 @@ inline constexpr uint64_t kMaximumTableRecords = uint64_t{1} << 21U;
 /// `is_reserved`, only the size of the version table limits them.
 Result<void> check_extent_history(std::string_view volume_name, uint64_t extent_blocks,
                                   const VolumeTally& tally, bool is_reserved = false);
-/// Applies check_extent_history to each of `volumes`.
+/// Applies check_extent_history, and the limit of retained trim records, to each of `volumes`.
 Task<Result<void>> check_extent_growth(ControllerState& controller,
                                        std::vector<VolumeRecord> volumes, bool is_reserved);
 

@@ -102,20 +102,26 @@ void LayerIndex::count_extent(const ExtentLayers& layers, int64_t sign) {
   data_block_count_ += sign * layers.summary.data_block_count;
   covering_trim_count_ += sign * layers.covering_trim_count;
   checkpoint_size_ += sign * layers.checkpoint_size;
+  retained_trim_size_ += sign * layers.retained_trim_size;
 }
 
 void LayerIndex::count_block(ExtentLayers& layers, uint32_t index, const StoredVersion& head,
                              std::span<const StoredVersion> retained, int sign) {
   count_retained_versions(layers.summary, index, retained, sign);
-  uint64_t size = 0;
-  for (const StoredVersion& stored : retained) size += get_layer_record_size(index, stored);
+  uint64_t data_size = 0;
+  uint64_t trim_size = 0;
+  for (const StoredVersion& stored : retained) {
+    (stored.entry.has_data() ? data_size : trim_size) += get_layer_record_size(index, stored);
+  }
   if (!retained.empty() && head.entry.is_trim_record()) {
-    layers.covering_trim_count += sign;
+    if (data_size > 0) layers.covering_trim_count += sign;
     // Its layer can still be unknown during a replay.
-    size += get_layer_record_size(index, {kHeadLimit, head.entry});
+    (data_size > 0 ? data_size : trim_size) +=
+        get_layer_record_size(index, {kHeadLimit, head.entry});
   }
   layers.record_count += sign * retained.size();
-  layers.checkpoint_size += sign * size;
+  layers.checkpoint_size += sign * (data_size + trim_size);
+  layers.retained_trim_size += sign * trim_size;
 }
 
 void LayerIndex::update_group(BlockKey key, const auto& change) {

@@ -52,13 +52,15 @@ class LayerIndex {
   /// Returns the extents that have a retained record.
   std::vector<ExtentId> list_retaining_extents() const;
   std::vector<ExtentId> list_corrupt_extents() const;
-  /// Counts the heads that are trim records above another record, which no floor erases.
+  /// Counts the heads that are trim records above retained data, which no floor erases.
   uint32_t get_covering_trim_count(ExtentId extent) const;
   uint64_t get_covering_trim_count() const { return covering_trim_count_; }
   /// Counts only retained records.
   uint64_t get_data_block_count() const { return data_block_count_; }
   /// An upper bound of the journal payload that this index takes in a checkpoint.
   uint64_t get_checkpoint_size() const;
+  /// The part of that size which the retained trim records cause. No slot bounds it.
+  uint64_t get_retained_trim_size() const { return retained_trim_size_; }
 
  private:
   /// A StoredVersion in half of its size.
@@ -84,6 +86,7 @@ class LayerIndex {
     uint64_t record_count = 0;
     uint32_t covering_trim_count = 0;
     uint64_t checkpoint_size = 0;
+    uint64_t retained_trim_size = 0;
   };
 
   const ExtentLayers* find_extent(ExtentId extent) const;
@@ -104,6 +107,7 @@ class LayerIndex {
   uint64_t data_block_count_ = 0;
   uint64_t covering_trim_count_ = 0;
   uint64_t checkpoint_size_ = 0;
+  uint64_t retained_trim_size_ = 0;
 };
 
 }  // namespace evac::store

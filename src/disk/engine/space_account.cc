@@ -79,15 +79,17 @@ Result<std::unique_ptr<SpaceControl::Reservation>> SpaceAccount::reserve_unheld_
   return std::make_unique<Reservation>(ledger_, extent, block_count);
 }
 
-Result<void> SpaceAccount::charge_block(ExtentId extent, SpaceClass space_class,
-                                        bool may_use_hold) {
-  const auto [first, last] = ledger_->remaining_counts.equal_range(extent);
+Result<void> SpaceAccount::charge_block(BlockKey key, SpaceClass space_class) {
+  const auto [first, last] = ledger_->remaining_counts.equal_range(key.extent);
   const auto reservation = std::find_if(first, last, [](auto& entry) { return entry.second > 0; });
   if (reservation != last) {
     --reservation->second;
     --ledger_->total_count;
   } else {
-    const bool uses_hold = may_use_hold && get_held_count(extent) > 0;
+    // A hold covers one version of each block.
+    const bool uses_hold =
+        get_held_count(key.extent) > 0 &&
+        std::ranges::none_of(index_.get_chain(key), &IndexEntry::has_data, &StoredVersion::entry);
     EVAC_TRY(check_limit(1, uses_hold ? SpaceClass::lost_copy : space_class));
   }
   ++charged_count_;
@@ -106,8 +108,9 @@ void SpaceAccount::update_hold(ExtentId extent) {
   if (found == holds_.end()) return;
   Hold& hold = found->second;
   total_held_count_ -= hold.held_count;
-  hold.held_count =
-      hold.quota_count - std::min(hold.quota_count, index_.get_summary(extent).data_block_count);
+  const uint32_t stored_count = index_.get_summary(extent).data_block_count +
+                                index_.get_layers().get_covering_trim_count(extent);
+  hold.held_count = hold.quota_count - std::min(hold.quota_count, stored_count);
   total_held_count_ += hold.held_count;
 }
 

@@ -14,7 +14,8 @@ std::array<uint64_t, 3> compute_space_limits(const Layout& layout);
 /// the charges of incomplete writes, the reservations of copies, and the holds.
 ///
 /// A **hold** keeps space for an extent of a reserved volume: the difference between its quota and
-/// its data blocks. Only that extent and SpaceClass::lost_copy can use the space.
+/// its blocks that have data in any layer. Only that extent and SpaceClass::lost_copy can use the
+/// space.
 class SpaceAccount {
  public:
   SpaceAccount(const Layout& layout, const BlockIndex& index);
@@ -29,9 +30,9 @@ class SpaceAccount {
                                                                            SpaceClass space_class);
   /// True while a copy of `extent` to this disk is in progress.
   bool has_reservation(ExtentId extent) const { return ledger_->remaining_counts.contains(extent); }
-  /// Holds space for one new block until release_charge, from a reservation if `extent` has one.
-  /// Unless `may_use_hold`, the extent's hold does not raise the limit.
-  Result<void> charge_block(ExtentId extent, SpaceClass space_class, bool may_use_hold);
+  /// Holds space for one new version of `key` until release_charge, from a reservation if its
+  /// extent has one.
+  Result<void> charge_block(BlockKey key, SpaceClass space_class);
   void release_charge() { --charged_count_; }
 
   /// Holds space for `extent` to reach `block_count` data blocks, even beyond the limits.

@@ -4,6 +4,7 @@
 
 #include "protocol/block.h"
 #include "protocol/store_statistics.h"
+#include "runtime/task.h"
 
 namespace evac {
 
@@ -30,6 +31,9 @@ class SpaceControl {
   virtual Result<std::unique_ptr<Reservation>> reserve_version_space(ExtentId extent,
                                                                      uint32_t block_count,
                                                                      SpaceClass space_class) = 0;
+  /// Completes when the acknowledged trims have freed their space, which those in the write log
+  /// have not.
+  virtual Task<Result<void>> wait_for_logged_trims() = 0;
   /// Holds space for `extent` to reach `block_count` data blocks, which only SpaceClass::lost_copy
   /// can take from it. It lasts until the next call, drop_extent or the destruction of the store.
   virtual void set_quota(ExtentId extent, uint32_t block_count) = 0;

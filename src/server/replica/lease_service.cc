@@ -17,9 +17,15 @@ struct NewBlockCounts {
   uint32_t get_total() const { return hole_count + retained_count; }
 
   uint32_t hole_count = 0;
-  /// The blocks whose data a snapshot retains.
+  /// The blocks of which a snapshot retains data, so that no reservation covers them.
   uint32_t retained_count = 0;
 };
+
+bool has_retained_data(const RequestTarget& target, uint32_t index) {
+  const BlockStore& store = *target.disk->store;
+  return std::ranges::any_of(store.get_record_table(target.extent, index, 1),
+                             [](const BlockInfo& row) { return row.state != BlockState::zero; });
+}
 
 /// Returns the blocks of `request` that need space. The write of a fenced sender needs none, and
 /// its refusal names the fence.
@@ -35,7 +41,9 @@ NewBlockCounts count_new_blocks(const RequestTarget& target, const LeaseSpaceReq
         target.disk->store->get_block_info(target.extent, request.first_index + offset);
     if (block.version >= request.version) continue;
     if (block.state == BlockState::zero) {
-      ++counts.hole_count;
+      ++(block.layer != Layer::base && has_retained_data(target, block.index)
+             ? counts.retained_count
+             : counts.hole_count);
     } else if (layers.needs_record(block.layer, request.layer)) {
       ++counts.retained_count;
     }
@@ -78,35 +86,49 @@ Task<Result<LeaseSpaceRequest::Response>> LeaseService::lease_space(
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
   EVAC_CO_TRY(validate_blocks(shard_.view, target.extent, request.first_index, request.block_count,
                               kMaximumRangeBlocks));
-  if (const uint32_t new_count = count_new_blocks(target, request).get_total(); new_count > 0) {
+  const Key key(is_restricted(peer->identity) ? peer->identity->name : "", target.disk->id,
+                target.extent, request.first_index, request.version);
+  if (request.is_release) {
+    leases_.erase(key);
+  } else if (const uint32_t new_count = count_new_blocks(target, request).get_total();
+             new_count > 0) {
     co_await wait_for_queued_writes(target, new_count);
     EVAC_CO_TRY(target.check_serving());
+    if (!grant_lease(key, target, request)) {
+      // The refusal stands if the disk cannot destage.
+      std::ignore = co_await target.disk->store->wait_for_logged_trims();
+      EVAC_CO_TRY(target.check_serving());
+      EVAC_CO_TRY(grant_lease(key, target, request));
+    }
   }
-  const LeaseSpaceRequest::Response response{target.make_status()};
+  co_return LeaseSpaceRequest::Response{target.make_status()};
+}
+
+Result<void> LeaseService::grant_lease(const Key& key, const RequestTarget& target,
+                                       const LeaseSpaceRequest& request) {
   const NewBlockCounts counts = count_new_blocks(target, request);
-  if (counts.get_total() == 0) co_return response;
+  if (counts.get_total() == 0) return {};
   BlockStore& store = *target.disk->store;
-  const std::string name = is_restricted(peer->identity) ? peer->identity->name : "";
-  const Key key(name, target.disk->id, target.extent, request.first_index, request.version);
+  const auto& name = std::get<std::string>(key);
   leases_.erase(key);
   if (!name.empty() &&
       count_leased_blocks(name, target.disk->id) + counts.get_total() > kMaximumLeasedBlocks) {
-    co_return make_error(ErrorCode::overloaded, "name={} would lease over {} blocks of {}", name,
-                         kMaximumLeasedBlocks, target.disk->id);
+    return make_error(ErrorCode::overloaded, "name={} would lease over {} blocks of {}", name,
+                      kMaximumLeasedBlocks, target.disk->id);
   }
   const SpaceClass space_class = get_client_space_class(target);
   Lease lease{.expiry_time = get_now() + kLeaseLifetime};
   if (counts.hole_count > 0) {
     lease.reservations.push_back(
-        EVAC_CO_TRY(store.reserve_space(target.extent, counts.hole_count, space_class)));
+        EVAC_TRY(store.reserve_space(target.extent, counts.hole_count, space_class)));
   }
   if (counts.retained_count > 0) {
-    lease.reservations.push_back(EVAC_CO_TRY(
-        store.reserve_version_space(target.extent, counts.retained_count, space_class)));
+    lease.reservations.push_back(
+        EVAC_TRY(store.reserve_version_space(target.extent, counts.retained_count, space_class)));
   }
   leases_.emplace(key, std::move(lease));
   if (expiry_.is_empty()) expiry_.spawn(expire_leases());
-  co_return response;
+  return {};
 }
 
 size_t LeaseService::count_leased_blocks(const std::string& certificate_name, DiskId disk) {

@@ -2,6 +2,7 @@
 
 #include "protocol/lease_messages.h"
 #include "server/replica/disk_request_runner.h"
+#include "server/replica/request_target.h"
 
 namespace evac {
 
@@ -27,6 +28,9 @@ class LeaseService {
   /// Returns the blocks that `certificate_name` has leased on `disk` and that no write has
   /// consumed. Erases its leases without any.
   size_t count_leased_blocks(const std::string& certificate_name, DiskId disk);
+  /// Replaces the lease of `key` with one for the blocks that `request` needs at present.
+  Result<void> grant_lease(const Key& key, const RequestTarget& target,
+                           const LeaseSpaceRequest& request);
   Task<void> expire_leases();
 
   ShardState& shard_;

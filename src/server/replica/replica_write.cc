@@ -1,5 +1,6 @@
 #include "server/replica/replica_write.h"
 
+#include "map/quorum.h"
 #include "server/replica/block_promise.h"
 
 namespace evac {
@@ -12,8 +13,14 @@ Result<void> check_intact(const Block& block) {
 
 SpaceClass get_client_space_class(const RequestTarget& target) {
   // The members of `current` limit how much clients store. A new member must take whatever they
-  // take, or a move would make overwrites fail.
-  const bool is_limited = contains_disk(target.replica->entry.current, target.disk->id);
+  // take, or a move would make overwrites fail. So must the members that leave together, because a
+  // write needs one of them until the cutover.
+  const ExtentEntry& entry = target.replica->entry;
+  const ReplicaSet& write_set = entry.get_write_set();
+  const DiskId disk = target.disk->id;
+  const bool is_limited =
+      contains_disk(entry.current, disk) &&
+      (contains_disk(write_set, disk) || share_majority(entry.current, write_set));
   return is_limited ? SpaceClass::client : SpaceClass::repair;
 }
 

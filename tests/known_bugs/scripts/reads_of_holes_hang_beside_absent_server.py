@@ -1,4 +1,4 @@
-"""In a cluster of three servers, reads of holes hang for as long as one server is down
+"""In a cluster of three servers, scattered reads of holes hang for as long as one server is down
 after a writer's crash.
 
 With `--control`, the writer closes cleanly before the machine fails.
@@ -41,13 +41,13 @@ def run_scenario(arguments):
         offset = next(
             (
                 offset
-                for offset in range(0, VOLUME_SIZE, MIB)
-                if not read_with_timeout(handle, offset, MIB)
+                for offset in range(0, VOLUME_SIZE, 2 * BLOCK_SIZE)
+                if not read_with_timeout(handle, offset, BLOCK_SIZE)
             ),
             None,
         )
         if offset is None:
-            return False, "the whole volume was read with one server down"
+            return False, "every other block was read with one server down"
         other_handle = connect_uri(cluster.get_uri("other", 1))
         is_other_readable = read_with_timeout(other_handle, MIB, BLOCK_SIZE)
         print(cluster.run("status", check=False).stdout)

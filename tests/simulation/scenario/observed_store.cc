@@ -219,6 +219,7 @@ class ObservedStore final : public BlockStore {
     return std::make_unique<ObservedReservation>(
         EVAC_TRY(inner_->reserve_version_space(extent, block_count, space_class)), observer_);
   }
+  Task<Result<void>> wait_for_logged_trims() override { return inner_->wait_for_logged_trims(); }
   void set_quota(ExtentId extent, uint32_t block_count) override {
     inner_->set_quota(extent, block_count);
   }

@@ -1,5 +1,6 @@
 #include "controller/fleet/capacity_forecast.h"
 
+#include "controller/services/class_status.h"
 #include "controller/services/placement_status.h"
 #include "support/fleet_fixture.h"
 
@@ -17,7 +18,9 @@ class CapacityForecastTest : public FleetFixture {
 
   bool has_check(std::string_view code) {
     std::vector<HealthCheck> checks;
-    check_placement(fleet, get_map(), {.capacity = get_capacity()}, checks);
+    ClusterStatus status{.capacity = get_capacity()};
+    status.classes = summarize_classes(fleet, get_map());
+    check_placement(fleet, get_map(), status, checks);
     return std::ranges::count(checks, code, &HealthCheck::code) > 0;
   }
 
@@ -54,6 +57,19 @@ TEST_F(CapacityForecastTest, ReportsTooLittleRoomForRackLossAndThenForStorm) {
   flag_disk(8);
   EXPECT_FALSE(get_capacity().can_absorb_storm());
   EXPECT_TRUE(has_check("no_room_for_storm"));
+}
+
+TEST_F(CapacityForecastTest, EmptySsdsAreNoRoomForTheDrainOfHardDisks) {
+  add_disks(2, "first");
+  add_disks(2, "second");
+  add_ssds(4);
+  add_extents(make_set(1, 2, 3), 40);
+  add_extents(make_set(1, 2, 4), 40);
+  EXPECT_TRUE(get_capacity().can_absorb_storm());
+  add_extents(make_set(2, 3, 4), 1);
+  EXPECT_FALSE(get_capacity().can_absorb_storm());
+  EXPECT_TRUE(has_check("no_room_for_storm"));
+  EXPECT_TRUE(has_check("batch_cannot_drain"));
 }
 
 TEST_F(CapacityForecastTest, ThreeServersAbsorbNothingAndRaiseNoCheck) {

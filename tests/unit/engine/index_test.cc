@@ -2,6 +2,7 @@
 
 #include "disk/engine/migration/old_journal_decoder.h"
 #include "disk/engine/slot_allocator.h"
+#include "map/ballot.h"
 #include "support/store_fixture.h"
 
 namespace evac::index_test {
@@ -118,6 +119,15 @@ TEST_F(FloorTest, ReplacesTrimRecordsAndKeepsData) {
   EXPECT_TRUE(read(extent_, 1)->data.empty());
   EXPECT_EQ(read(extent_, 1)->version.minor, 5);
   EXPECT_EQ(read(extent_, 2)->version.minor, 9);
+}
+
+TEST_F(FloorTest, BallotOfAdjacentHolesTakesOneRecord) {
+  const Version ballot = make_first_ballot(Generation{2}, Revision{5});
+  for (const uint32_t index : {1, 3, 2, 0}) ASSERT_TRUE(write(extent_, {index, ballot}));
+  ASSERT_TRUE(reopen());
+  EXPECT_EQ(store->list_trimmed_extents().at(0).record_count, 1);
+  EXPECT_EQ(store->get_block_info(extent_, 3).version, ballot);
+  EXPECT_EQ(store->get_block_info(extent_, 4).version, Version{});
 }
 
 TEST_F(FloorTest, ListsExtentThatHasOnlyFloorUntilItIsDropped) {

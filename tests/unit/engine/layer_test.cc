@@ -235,6 +235,41 @@ TEST_F(LayerTest, FloorReplacesATrimRecordOnceItCoversNothing) {
   EXPECT_EQ(store->get_block_info(extent_, 1).layer, Layer::base);
 }
 
+TEST_F(LayerTest, FloorReplacesATrimRecordThatCoversOnlyTrims) {
+  ASSERT_TRUE(write(extent_, make_layered_block(0, 1, 1, /*is_zero=*/true)));
+  ASSERT_TRUE(write(extent_, make_layered_block(0, 2, 2, /*is_zero=*/true)));
+  ASSERT_EQ(store->list_trimmed_extents().size(), 1);
+  ASSERT_TRUE(
+      runtime.run(store->raise_floor(extent_, store->list_trimmed_extents()[0].highest_version)));
+  EXPECT_TRUE(store->get_record_table(extent_, 0, 1).empty());
+}
+
+TEST_F(LayerTest, RetainedTrimsLeaveTheIndexToOtherExtents) {
+  write_records({{0, 1}});
+  store->set_quota(extent_, 2);
+  for (uint64_t layer = 1; write(extent_, make_layered_block(layer % 64, layer, layer + 1, true));)
+    ++layer;
+  EXPECT_TRUE(store->get_usage().has_excess_retained_trims);
+  const uint64_t free_count = store->get_usage().get_limit(SpaceClass::client) / kBlockSize - 2;
+  EXPECT_TRUE(write_batch(make_extent(1), make_data_blocks(0, free_count, 1)));
+  set_layers(1U << 20U, {});
+  ASSERT_TRUE(runtime.run(store->reclaim_versions(extent_)));
+  EXPECT_FALSE(store->get_usage().has_excess_retained_trims);
+}
+
+TEST_F(LayerTest, HoldOmitsABlockWhileAnyOfItsVersionsHasData) {
+  store->set_quota(extent_, 2);
+  write_records({{0, 1}});
+  ASSERT_TRUE(write(extent_, make_layered_block(0, 1, 2, /*is_zero=*/true)));
+  EXPECT_EQ(store->get_usage().held_bytes, kBlockSize);
+  ASSERT_TRUE(write_checkpoint() && reopen());
+  store->set_quota(extent_, 2);
+  EXPECT_EQ(store->get_usage().held_bytes, kBlockSize);
+  set_layers(1, {});
+  ASSERT_TRUE(runtime.run(store->reclaim_versions(extent_)));
+  EXPECT_EQ(store->get_usage().held_bytes, 2 * kBlockSize);
+}
+
 TEST_F(LayerTest, RecordTableHasAllLayersInTheOrderOfTheirSlots) {
   const Records writes{{0, 0}, {1, 0}, {1, 3}, {0, 3}, {2, 3}, {1, 4}};
   for (uint64_t counter = 0; const auto& [index, layer] : writes) {
