@@ -9,7 +9,11 @@
 - **Rejected.** Dropping every such copy that the latest entry excludes. The entry can be the outdated one, and the copy can be of another history or from a disk that an earlier rebuild has missed.
 - **J7** suspected that such a holder of another history is freed or merged. It was not freed, because the rebuild erases its join. It was merged, and now leaves the extent unconfirmed.
 - **No entry at all.** A replaced disk passed for a missing member. Waiting beside any absent server was tried, and made a volume unreadable whose three holders were intact (`UnrecordedVolumeTest`). Only a disk that the lost map
-  had as absent can still have a replaced copy, so the extent now waits only if it has such a holder.
-- **Left.** Once the missing member is removed, the disks store the same whether or not it had replaced that holder. Waiting would not end, and leaving the holder out can give up a real copy.
-- **Test.** `tests/unit/controller/missing_entry_test.cc`. Spin has no model of the rebuild.
-- **Cost.** With a full record space, an extent that was moving at the loss of the map, or has an outdated copy beside a missing disk, is unconfirmed.
+  had as absent can still have a replaced copy, so the extent waits only if it has such a holder.
+- **The missing member is destroyed.** That wait ended only with `accept-loss`, which merged the replaced copy. The disks store the same whether or not the holder was replaced, but the rebuild need not know:
+  two holders that were online, and have joined no later, have all its acknowledged writes. It is now left out beside them, and the extent is repaired. A later joiner does not count, because it can be an incomplete target.
+  With two missing servers, or after a rebuild has missed the holder, it can have the writes of another history, and is kept.
+- **A second fault in the same rule.** The test whether an earlier rebuild had missed a disk read a flag that the table had already cleared for every present disk. It now uses the lost map's value.
+- **Left.** Where the extent stays unconfirmed, `accept-loss` merges every copy, as it says. So does a second loss of the map, because the first rebuild has recorded the holder as online, and the full disks cannot store its entry.
+- **Test.** `tests/unit/controller/missing_entry_test.cc`, and `DiscardedWriteTest.RebuildWithoutAnyEntryRevivesNoWriteOfAReplacedDisk`. Spin has no model of the rebuild.
+- **Cost.** With a full record space, an extent that was moving at the loss of the map, or has an outdated copy beside a missing disk, is unconfirmed. A holder that was absent and not replaced is copied again.

@@ -1,8 +1,10 @@
 // A synchronization changes no decision of a takeover, even after several faults.
 
+#include "protocol/recovery_messages.h"
 #include "simulation/scripted_takeover.h"
 #include "support/journal_damage.h"
 #include "support/old_disk_builder.h"
+#include "tools/fsck/cluster_check.h"
 
 namespace evac::simulation::discarded_write_test {
 namespace {
@@ -154,6 +156,45 @@ TEST_F(DiscardedWriteTest, RollbackWithoutStoredEntryBesideRestartRevivesNoWrite
     const Connection owner = EVAC_CO_TRY(co_await discard_write_and_rejoin(gateway));
     co_await restart_with_image(*image, StopKind::power_loss);
     co_await expect_reads(owner, kAcknowledgedValue);
+    co_return {};
+  });
+}
+
+TEST_F(DiscardedWriteTest, RebuildWithoutAnyEntryRevivesNoWriteOfAReplacedDisk) {
+  script_timeout = 10min;
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await abandon_write(gateway));
+    EVAC_CO_TRY(co_await fail_disk(gateway, entry.current[0]));
+    co_await fence_volume(other);
+    co_await wait_until_replaced(entry.current[0]);
+    EXPECT_EQ(co_await read_block(co_await connect(other, "b")), kAcknowledgedValue);
+    co_await sleep_for(5 * kStartTime);
+    const ExtentEntry repaired = *map.find_entry(extent);
+    const DiskId destroyed = *std::ranges::find_if_not(
+        repaired.current, [&](DiskId disk) { return entry.has_member(disk); });
+    is_map_observed = false;
+    stop_controllers();
+    for (const DiskId disk : repaired.current) get_server(disk).stop_process(StopKind::kill);
+    for (const DiskId disk : entry.current)
+      EVAC_CO_TRY(co_await erase_stored_entry(get_slot(disk).image));
+    for (Machine& server : cluster.get_servers()) {
+      if (server.is_running()) server.stop_process(StopKind::kill);
+    }
+    database.restore_image({});
+    start_controllers();
+    for (Machine& server : cluster.get_servers()) {
+      if (&server != &get_server(destroyed)) server.start_process();
+    }
+    co_await sleep_for(2 * kStartTime);
+    VolumeClient client(*client_network, {.controllers = cluster.get_controller_addresses()});
+    EVAC_CO_TRY(co_await client.get_controllers().call(ReconcileMapRequest{true}, 1min));
+    // The reads follow the repair.
+    co_await sleep_for(30s);
+    co_await expect_reads(co_await connect(client, "b"), kAcknowledgedValue);
+    const auto report =
+        EVAC_CO_TRY(co_await check_cluster(client.get_controllers(), client.get_connections()));
+    EXPECT_EQ(report.errors, std::vector<std::string>());
+    EXPECT_EQ(report.min_copies, kReplicaCount);
     co_return {};
   });
 }

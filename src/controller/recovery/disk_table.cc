@@ -10,7 +10,8 @@ bool is_removed(const DiskRecord& record) { return record.presence == DiskPresen
 }  // namespace
 
 DiskTable::DiskTable(const MapState& state, std::span<const DiskRecord> present_disks) {
-  for (const auto& [id, record] : state.get_disks()) disks_.push_back({record});
+  for (const auto& [id, record] : state.get_disks())
+    disks_.push_back({.record = record, .was_unreconciled = record.is_unreconciled});
   for (const DiskRecord& record : present_disks) {
     get_disk(record.id).is_present = get_disk(record.id).is_witness = true;
   }
@@ -129,6 +130,7 @@ DiskTable DiskEvidence::build_table(DiskId last_member, std::vector<std::string>
     disk.is_present = known.registration && !is_removed(record);
     disk.is_witness = disk.is_present && !record.is_lost();
     disk.was_online = record.presence == DiskPresence::online;
+    disk.was_unreconciled = record.is_unreconciled;
     if (disk.is_present) {
       record.presence = DiskPresence::online;
       record.address = known.registration->address;

@@ -25,6 +25,8 @@ class DiskTable {
     bool is_witness = false;
     /// The lost map had the disk as online, so it has freed the extents that had left it.
     bool was_online = false;
+    /// An earlier rebuild has missed the disk, which can thus have writes of another history.
+    bool was_unreconciled = false;
   };
 
   DiskTable() = default;

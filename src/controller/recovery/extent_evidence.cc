@@ -163,8 +163,27 @@ bool ExtentEvidence::is_unlisted_claim_superseded(const Context& context,
     return is_unlisted(context, other) && (!other.join_epoch || *other.join_epoch > latest.epoch);
   };
   return !context.has_missing_disk && count_unlisted_claims(context) < kReplicaCount &&
-         !context.table.get_disk(context.source_ids[claim.source_index]).record.is_unreconciled &&
+         !context.table.get_disk(context.source_ids[claim.source_index]).was_unreconciled &&
          std::ranges::none_of(claims_, may_follow_entry);
+}
+
+/// A disk that was online has freed the extents that had left it. Two such holders that are no
+/// later members than the third have all of its acknowledged writes, so that one is left out
+/// whether or not it was replaced.
+bool ExtentEvidence::is_absent_holder_superseded(const Context& context, const Claim& claim) const {
+  const auto get_disk = [&](const Claim& holder) -> const DiskTable::Disk& {
+    return context.table.get_disk(context.source_ids[holder.source_index]);
+  };
+  const auto was_absent = [&](const Claim& holder) { return !get_disk(holder).was_online; };
+  const auto is_complete = [&](const Claim& other) {
+    return !was_absent(other) && get_disk(other).is_present && other.join_epoch &&
+           other.join_epoch <= claim.join_epoch;
+  };
+  // Another history of a rolled-back map would have a whole write set outside the online holders.
+  return was_absent(claim) && !get_disk(claim).was_unreconciled &&
+         context.has_copy_of_every_write && context.missing_server_count < kMajority &&
+         std::ranges::count_if(claims_, was_absent) == 1 &&
+         std::cmp_greater_equal(std::ranges::count_if(claims_, is_complete), kMajority);
 }
 
 bool ExtentEvidence::has_unknown_membership(const Context& context) const {
@@ -202,6 +221,7 @@ bool ExtentEvidence::has_unknown_membership(const Context& context) const {
 /// to descend from that entry or follow an accepted loss, unless the claim's entry has been
 /// replaced in its own history.
 bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) const {
+  if (!has_entry()) return is_absent_holder_superseded(context, claim);
   const ExtentEntry* entry = find_entry(claim);
   if (entry == nullptr) {
     return is_unlisted(context, claim) && is_unlisted_claim_superseded(context, claim);

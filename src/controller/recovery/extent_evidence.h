@@ -42,6 +42,7 @@ class ExtentEvidence {
     /// A missing disk can be a member, and the volume's holders would store entries if they had
     /// space.
     bool may_lack_unlisted_member = false;
+    size_t missing_server_count = 0;
   };
 
   /// Returns the extent's entry, without an epoch. `previous` is its unconfirmed entry if the map
@@ -104,6 +105,8 @@ class ExtentEvidence {
   size_t count_unlisted_claims(const Context& context) const;
   /// Precondition: `is_unlisted(context, claim)`.
   bool is_unlisted_claim_superseded(const Context& context, const Claim& claim) const;
+  /// Precondition: `!has_entry()`.
+  bool is_absent_holder_superseded(const Context& context, const Claim& claim) const;
   /// True if a holder without an entry can be a former member as well as a present one.
   bool has_unknown_membership(const Context& context) const;
   bool is_superseded(const Context& context, const Claim& claim) const;

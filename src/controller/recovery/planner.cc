@@ -123,7 +123,7 @@ Planner::Planner(const MapEvidence& evidence, MapPlan& plan, std::vector<std::st
   }
   for (const DiskRecord& source : evidence.sources) source_ids_.push_back(ids.at(source.uuid));
   context_.source_ids = source_ids_;
-  has_missing_server_ = plan.table.count_missing_servers() > 0;
+  context_.missing_server_count = plan.table.count_missing_servers();
   if (const auto cluster = evidence.find_common_record<ClusterRecord>(kClusterKey)) {
     recorded_base_ = cluster->revision_base;
   }
@@ -223,7 +223,8 @@ ExtentEntry Planner::resolve_entry(ExtentId extent, bool is_layout_unknown,
     found = volume->second.extents.at(extent.index).get();
     context_.first_unwritten_epoch = find_first_unwritten_epoch(volume->second, recorded_base_);
     context_.sealed_ends = &volume->second.sealed_ends;
-    context_.may_lack_unlisted_member = has_missing_server_ && volume->second.has_described_holder;
+    context_.may_lack_unlisted_member =
+        context_.missing_server_count > 0 && volume->second.has_described_holder;
     context_.snapshot_limit = find_snapshot_limit(volume->second, previous);
   }
   context_.is_layout_unknown = is_layout_unknown;

@@ -44,7 +44,6 @@ class Planner {
   std::set<VolumeId> diverged_volumes_;
   /// Of the latest rebuild that the disks record.
   Revision recorded_base_ = Revision::none;
-  bool has_missing_server_ = false;
   ExtentEvidence::Context context_{plan_.table};
 };
 

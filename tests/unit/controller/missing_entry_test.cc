@@ -4,7 +4,6 @@
 
 #include "controller/recovery/extent_evidence.h"
 #include "map/entry_lineage.h"
-#include "support/expected_failure.h"
 
 namespace evac::missing_entry_test {
 namespace {
@@ -41,11 +40,13 @@ class MissingEntryTest : public testing::Test {
                                    .has_copy_of_every_write = true,
                                    .has_copy_of_unconfirmed_writes = true,
                                    .has_missing_disk = has_missing_disk,
-                                   .may_lack_unlisted_member = has_missing_disk});
+                                   .may_lack_unlisted_member = has_missing_disk,
+                                   .missing_server_count = missing_server_count});
   }
 
   const ExtentEntry first{Epoch::first, {kA, kB, kC}};
   const ExtentEntry repaired = first.start_transition({kB, kC, kD}).cut_over();
+  size_t missing_server_count = 0;
   DiskTable table;
   std::vector<DiskId> ids;
   ExtentEvidence evidence;
@@ -103,11 +104,41 @@ TEST_F(MissingEntryTest, FourHoldersWithoutAnyEntryConfirmNothing) {
 TEST_F(MissingEntryTest, ReplacedDiskWithoutAnyEntryStandsForNoMissingMember) {
   add_data_without_entry({kA, kB, kC}, Epoch::none);
   for (const DiskId disk : {kB, kC}) table.get_disk(disk).was_online = true;
-  EXPECT_TRUE(resolve_entry(/*has_missing_disk=*/true).is_unconfirmed);
-  // After the removal of the missing member, nothing shows that it had replaced a holder.
-  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(resolve_entry().has_member(kA)));
+  for (const bool has_missing_disk : {false, true}) {
+    missing_server_count = has_missing_disk ? 1 : 0;
+    const ExtentEntry entry = resolve_entry(has_missing_disk);
+    EXPECT_FALSE(entry.is_unconfirmed);
+    EXPECT_FALSE(entry.has_member(kA));
+  }
   table.get_disk(kA).was_online = true;
-  EXPECT_FALSE(resolve_entry(/*has_missing_disk=*/true).is_unconfirmed);
+  const ExtentEntry entry = resolve_entry(/*has_missing_disk=*/true);
+  EXPECT_FALSE(entry.is_unconfirmed);
+  EXPECT_TRUE(entry.has_member(kA));
+}
+
+TEST_F(MissingEntryTest, AbsentHolderBesideTwoMissingServersIsKeptAndConfirmsNothing) {
+  add_data_without_entry({kA, kB, kC}, Epoch::none);
+  for (const DiskId disk : {kB, kC}) table.get_disk(disk).was_online = true;
+  missing_server_count = 2;
+  const ExtentEntry entry = resolve_entry(/*has_missing_disk=*/true);
+  EXPECT_TRUE(entry.is_unconfirmed);
+  EXPECT_TRUE(entry.has_member(kA));
+}
+
+TEST_F(MissingEntryTest, AbsentHolderBesideAPossibleTargetIsKeptAndConfirmsNothing) {
+  add_data_without_entry({kA, kB}, Epoch::none);
+  add_data_without_entry({kD}, repaired.get_join_epoch(kD));
+  for (const DiskId disk : {kB, kD}) table.get_disk(disk).was_online = true;
+  const ExtentEntry entry = resolve_entry(/*has_missing_disk=*/true);
+  EXPECT_TRUE(entry.is_unconfirmed);
+  EXPECT_TRUE(entry.has_member(kA));
+}
+
+TEST_F(MissingEntryTest, HolderThatAnEarlierRebuildHasMissedIsKept) {
+  add_data_without_entry({kA, kB, kC}, Epoch::none);
+  for (const DiskId disk : {kB, kC}) table.get_disk(disk).was_online = true;
+  table.get_disk(kA).was_unreconciled = true;
+  EXPECT_TRUE(resolve_entry().has_member(kA));
 }
 
 TEST_F(MissingEntryTest, CopyOfAnUnknownJoinIsKeptAndConfirmsNothing) {
