@@ -52,7 +52,9 @@ An independent tester (a model) found two faults in the first version:
 | Two images that are both younger than their last renewal, beside an offline member | They equal the disks after a power loss without later writes. Only waiting avoids it, which would stop a large cluster after every power cut. |
 | An image returns while a lost map is rebuilt | The incarnations are lost with the map. Copies on the disks would need a write to other servers for every renewal. |
 | A disk that cannot commit its journal after a restart | It never renews, so the sweep of a takeover waits until it is replaced. |
-| `fsck` does not report a settled version that only one member holds | The tester proposed that. It was not built: such a version now arises only in the first two cases. |
+
+The first two cases can leave a settled version on one member. `fsck` reports it (`ClusterCheckTest.ReportsASettledVersionOfOneMemberAndKeepsIt`), and nothing erases it, because it can be the last copy of an acknowledged write.
+The check skips zeros and ballots, which a late floor or ballot leaves on one member without a change of contents, and extents that move or have an unverified member.
 
 While no controller of this release runs, a server treats the renewal as done, and behaves like 0.4.
 

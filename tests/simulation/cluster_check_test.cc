@@ -1,5 +1,8 @@
 #include "tools/fsck/cluster_check.h"
 
+#include <gmock/gmock.h>
+
+#include "protocol/snapshot_messages.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation::cluster_check_test {
@@ -32,6 +35,40 @@ TEST_F(ClusterCheckTest, IgnoresADiskThatIsRemovedMeanwhile) {
     const auto report = EVAC_CO_TRY(co_await check_cluster(controllers, client.get_connections()));
     EXPECT_TRUE(is_removed);
     EXPECT_EQ(report.errors, std::vector<std::string>());
+    co_return {};
+  });
+}
+
+TEST_F(ClusterCheckTest, ReportsASettledVersionOfOneMemberAndKeepsIt) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto list_errors = [&]() -> Task<std::vector<std::string>> {
+      co_await sleep_for(5 * kStartTime);
+      co_return (co_await check_cluster(client.get_controllers(), client.get_connections()))
+          .value()
+          .errors;
+    };
+    EVAC_CO_TRY(co_await create_extent(client));
+    auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    const DiskId holder = entry.current[0];
+    EVAC_CO_TRY(
+        co_await write_block(client, holder, map.find_volume(extent.volume)->generation, 7, 100));
+    // It can be a write in progress.
+    EXPECT_THAT(co_await list_errors(), testing::IsEmpty());
+    co_await volume->close();
+    EXPECT_THAT(co_await list_errors(),
+                testing::ElementsAre(testing::HasSubstr(fmt::format("only {} has", holder))));
+    const auto stored = EVAC_CO_TRY(co_await read_replica(client, holder));
+    EXPECT_EQ(stored.block.data.get_span().back(), std::byte{7});
+    volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(2)));
+    EXPECT_THAT(co_await list_errors(), testing::IsEmpty());
+    // A snapshot decides the writes of the present generation too.
+    EVAC_CO_TRY(
+        co_await write_block(client, holder, map.find_volume(extent.volume)->generation, 7, 100));
+    EVAC_CO_TRY(
+        co_await client.get_controllers().call(CreateSnapshotRequest{"volume", "monday", {1, 1}}));
+    EXPECT_THAT(co_await list_errors(), testing::ElementsAre(testing::HasSubstr("monday")));
     co_return {};
   });
 }

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "map/ballot.h"
 #include "map/volume_layout.h"
 #include "protocol/admin_messages.h"
 #include "protocol/recovery_messages.h"
@@ -255,6 +256,7 @@ class ClusterChecker {
 
     report_.blocks_completed += completed_count;
     report_extent(volume, extent, round, before, after, damage);
+    if (!observed.entry.is_moving()) report_single_holders(volume, extent, after);
     co_return std::nullopt;
   }
 
@@ -326,6 +328,37 @@ class ClusterChecker {
     }
     report_.min_copies = std::min<uint32_t>(report_.min_copies, min_copies);
     for (const DiskId disk : round.get_entry().get_members()) recorded_.emplace(disk, extent);
+  }
+
+  /// Reports the blocks whose latest write only one member holds, although every write of its
+  /// generation or layer is decided. It can be the last copy of an acknowledged write.
+  void report_single_holders(const VolumeRecord& volume, ExtentId extent, const TableSet& tables) {
+    const auto is_verified = [](const auto& element) {
+      return element.second.response.status.is_verified;
+    };
+    if (volume.is_shared ||
+        std::cmp_less(std::ranges::count_if(tables.get_tables(), is_verified), kReplicaCount)) {
+      return;
+    }
+    for (const uint32_t index : tables.get_written_indices()) {
+      for (const auto& [disk, table] : tables.get_tables()) {
+        const BlockInfo block = table.get_block(index);
+        const auto is_sealed = [&](const SnapshotRecord& snapshot) {
+          return block.layer <= snapshot.limit;
+        };
+        // A late ballot or floor changes no contents.
+        if (block.state == BlockState::zero || is_ballot(block.version) ||
+            count_copies(tables, {}, {index}, block.version) > 1) {
+          continue;
+        }
+        if (is_fenced_version(block.version, volume.settled_generation) ||
+            std::ranges::any_of(snapshots_[volume.id], is_sealed)) {
+          add_error(fmt::format(
+              "{}: only {} has version={}, so reads can differ until the block is written again",
+              describe_block(volume, extent, table, {index, block.layer}), disk, block.version));
+        }
+      }
+    }
   }
 
   Task<Result<void>> check_metadata(const DiskRecord& disk) {
