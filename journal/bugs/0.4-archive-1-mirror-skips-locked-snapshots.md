@@ -20,4 +20,17 @@ must not be what a promotion returns to, so it is copied without becoming the la
 
 **Test.** `test_every_locked_snapshot_reaches_the_secondary`, and `PullPlanTest` with 300 random histories.
 
-**Cost.** A new mirror copies the source's locked and longer-lived history before its newest snapshot, and needs the space for it. Snapshots that 0.4 has skipped are not fetched afterwards, nor is one that is locked after a later one was pulled.
+**Cost.** A new mirror copies the source's locked and longer-lived history before its newest snapshot, and needs the space for it.
+
+## A lock after a later pull
+
+**Symptom.** `snapshot lock` had no effect on the secondary. A copy kept the lock that it had at its pull, and a skipped snapshot stayed missing.
+
+**Cause.** Only a pull carried a lock, and the plan excluded every snapshot before the secondary's last one.
+
+**Fix.** Each poll sends the locks that outlast those of the copies. A skipped one is copied like a superseded one, once no later snapshot is due, and the last snapshot is then restored.
+The lock's calendar time identifies it: the two clusters' times drift apart, so a comparison of the remaining durations would commit at every poll.
+
+**Test.** `test_snapshots_that_are_locked_after_a_pull_reach_the_secondary`, and `PullPlanTest`.
+
+**Cost.** The secondary stores the difference to a skipped snapshot twice, and is partial during both copies. A controller of 0.4.0 ignores the locks until it is upgraded.

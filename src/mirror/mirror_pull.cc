@@ -54,6 +54,7 @@ class MirrorPull {
       // The check of the lag needs the period also if no pull succeeds.
       const MirrorProgress progress = local_.volumes[index].mirror.progress;
       EVAC_CO_TRY(co_await report_progress(index, progress.remaining_bytes, progress.last_error));
+      EVAC_CO_TRY(co_await copy_locks(index));
     }
     const PullPlan plan =
         EVAC_CO_TRY(plan_next_pull(remote_.volumes, local_.volumes, remote_.now.cluster_time));
@@ -80,6 +81,18 @@ class MirrorPull {
   }
 
  private:
+  Task<Result<void>> copy_locks(size_t index) {
+    const VolumeRecord& copy = local_.volumes[index];
+    ReportMirrorRequest request{copy.id, copy.mirror.progress};
+    for (const SnapshotRecord& snapshot :
+         list_missing_locks(remote_.volumes[index], remote_.now, copy, local_.now)) {
+      request.locks.push_back(
+          {snapshot.uuid, describe_copy(snapshot, "", remote_.now).lock_end_time.value()});
+    }
+    if (!request.locks.empty()) EVAC_CO_TRY(co_await client_.get_controllers().call(request));
+    co_return {};
+  }
+
   Task<Result<void>> copy_snapshots(const std::vector<PlannedCopy>& copies) {
     const std::string name = make_unused_name(copies.front().snapshot.name, local_.volumes);
     FinishPullRequest request;

@@ -99,8 +99,9 @@ class PullPlanner {
     return *next;
   }
 
-  /// Returns a missing locked snapshot that is superseded, or is not part of a set. It is due
-  /// before a later `next` is pulled, which would make it precede the last snapshot.
+  /// Returns a missing locked snapshot that is superseded, is not part of a set, or precedes the
+  /// last snapshot. The first two are due before a later `next`. The third delays no `next`, but
+  /// needs one to make the secondary complete again.
   std::optional<PlannedCopy> find_single_locked_snapshot(
       const std::optional<SnapshotSet>& next) const {
     const bool is_next_pending = next && has_member(*next, [&](size_t index) {
@@ -109,8 +110,9 @@ class PullPlanner {
     for (size_t index = 0; index < sources_.size(); ++index) {
       for (const SnapshotRecord& snapshot : list_ready_snapshots(sources_[index])) {
         if (is_next_pending && snapshot.limit >= (*next)[index].limit) break;
-        if (is_locked(snapshot, cluster_time_) && is_missing(index, snapshot) &&
-            is_pullable(index, snapshot)) {
+        const bool is_due = (next && !is_next_pending) || !precedes_last_snapshot(index, snapshot);
+        if (is_due && is_locked(snapshot, cluster_time_) && is_missing(index, snapshot) &&
+            !sources_[index].layers.has_loss(snapshot.limit)) {
           return plan_copy(index, snapshot, true);
         }
       }
@@ -181,6 +183,23 @@ std::optional<SnapshotSet> find_common_set(std::span<const VolumeRecord> sources
     if (!has_member(set, is_excluded)) return set;
   }
   return std::nullopt;
+}
+
+std::vector<SnapshotRecord> list_missing_locks(const VolumeRecord& source, RetentionTime source_now,
+                                               const VolumeRecord& copy, RetentionTime now) {
+  std::vector<SnapshotRecord> snapshots;
+  for (const SnapshotRecord& snapshot : list_ready_snapshots(source)) {
+    const Result<SnapshotRecord> copied = find_ready_snapshot(copy, snapshot.uuid);
+    if (!copied || !is_locked(snapshot, source_now.cluster_time)) continue;
+    // The wall time identifies a lock, because the clusters' times advance differently.
+    const RetentionTime end_time = copied->lock_end_time.value_or(RetentionTime());
+    if (end_time.wall_time != snapshot.lock_end_time->wall_time &&
+        end_time.cluster_time - now.cluster_time <
+            snapshot.lock_end_time->cluster_time - source_now.cluster_time) {
+      snapshots.push_back(snapshot);
+    }
+  }
+  return snapshots;
 }
 
 Result<PullPlan> plan_next_pull(std::span<const VolumeRecord> sources,

@@ -30,6 +30,10 @@ struct PullPlan {
   bool is_intermediate = false;
 };
 
+/// Returns the snapshots of `source` whose locks outlast those of their copies.
+std::vector<SnapshotRecord> list_missing_locks(const VolumeRecord& source, RetentionTime source_now,
+                                               const VolumeRecord& copy, RetentionTime now);
+
 /// `cluster_time` is the source's. Fails if the current set precedes what `copies` have pulled.
 Result<PullPlan> plan_next_pull(std::span<const VolumeRecord> sources,
                                 std::span<const VolumeRecord> copies, Duration cluster_time);

@@ -57,10 +57,20 @@ struct FinishPullRequest {
 struct ReportMirrorRequest {
   static constexpr Method kMethod = Method::report_mirror;
   static constexpr size_t kPositionalFieldCount = 2;
+  struct Lock {
+    static constexpr size_t kPositionalFieldCount = 2;
+
+    Uuid snapshot;
+    /// Its cluster time counts from now.
+    RetentionTime end_time;
+  };
   using Response = EmptyResponse;
 
   VolumeId volume = VolumeId::none;
   MirrorProgress progress;
+  /// The locks that the source has set or extended since their snapshots were pulled. A request
+  /// with locks changes no progress.
+  std::vector<Lock> locks;
 };
 
 }  // namespace evac

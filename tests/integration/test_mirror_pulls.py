@@ -38,6 +38,27 @@ def test_every_locked_snapshot_reaches_the_secondary(sites):
         assert_contents(connect_snapshot(second, f"data/{name}"), expected[name])
 
 
+def test_snapshots_that_are_locked_after_a_pull_reach_the_secondary(sites):
+    first, second = sites
+    skipped = create_filled_volume(first, "scans", MIB)
+    first.run("snapshot", "create", "scans/skipped")
+    recent = change_volume(first, "scans", skipped, [1])
+    start_mirror(first, second, "scans", "recent")
+    assert list_snapshot_names(second, "scans") == ["recent"]
+    for name in "recent", "skipped":
+        first.run("snapshot", "lock", f"scans/{name}", "--for", "1d")
+    wait_until(lambda: list_snapshot_names(second, "scans") == ["recent", "skipped"], "the pull")
+    assert_contents(connect_snapshot(second, "scans/skipped"), skipped)
+    latest = change_volume(first, "scans", recent, [2])
+    first.run("snapshot", "create", "scans/latest")
+    wait_for_pull(second, "scans", "latest")
+    for name in "recent", "skipped":
+        refusal = second.run("snapshot", "delete", f"scans/{name}", expected_status=1).stderr
+        assert "is locked" in refusal
+    second.run("mirror", "promote", "scans", "--force")
+    assert_contents(second.connect("scans"), latest)
+
+
 def test_deletion_on_the_source_does_not_roll_the_secondary_back(sites):
     first, second = sites
     contents = create_filled_volume(first, "scans", MIB)

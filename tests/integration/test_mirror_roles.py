@@ -160,6 +160,29 @@ def test_revert_that_does_not_fit_can_be_undone(start_cluster):
     assert_contents(cluster.connect("scans"), contents)
 
 
+def test_forced_promotion_omits_a_member_that_has_returned_to_the_group(sites):
+    first, second = sites
+
+    def restart_mirror():
+        second.run("mirror", "demote", "db")
+        second.run("mirror", "start", "db", "--from", first.path)
+
+    for name in "data", "index", "log":
+        first.create_volume(name, MIB)
+    first.run("group", "create", "db", "data", "index", "log")
+    start_mirror(first, second, "db", "monday")
+    first.run("volume", "delete", "log")
+    restart_mirror()
+    first.run("snapshot", "create", "db/tuesday")
+    wait_for_pull(second, "db", "tuesday")
+    wait_until(lambda: not first.run_json("snapshot", "list", "data")[0]["holds"]
+               and not first.run_json("snapshot", "list", "index")[0]["holds"], "the release")
+    first.run("snapshot", "delete", "db/monday")
+    first.run("volume", "restore", "log")
+    restart_mirror()
+    assert second.run_json("mirror", "promote", "db", "--force")["omitted_volumes"] == ["log"]
+
+
 @pytest.mark.parametrize("is_source_lost", [False, True])
 def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster, is_source_lost):
     first, second = start_cluster(**SITE_OPTIONS, disk_size="128MiB"), start_cluster(**SITE_OPTIONS)

@@ -67,6 +67,21 @@ Result<void> make_secondary(VolumeRecord& volume, const SetMirrorRoleRequest& re
   return {};
 }
 
+/// A member that has returned to its group can have the last snapshot of an earlier instant than
+/// the others. It then counts as new.
+void forget_earlier_snapshots(std::span<VolumeRecord> members) {
+  const auto get_creation_time = [](const VolumeRecord& volume) {
+    const SnapshotRecord* last = find_snapshot(volume, volume.mirror.last_snapshot);
+    return last != nullptr ? last->creation_time : WallTime();
+  };
+  const Uuid latest =
+      std::ranges::max_element(members, {}, get_creation_time)->mirror.last_snapshot;
+  for (VolumeRecord& volume : members) {
+    if (volume.transfer && volume.mirror.last_snapshot.high != latest.high)
+      volume.mirror.last_snapshot = {};
+  }
+}
+
 Result<void> promote_volume(VolumeRecord& volume, const SetMirrorRoleRequest& request,
                             RetentionTime now) {
   if (volume.transfer ||
@@ -122,6 +137,7 @@ Result<std::vector<VolumeRecord>> change_roles(const MapState& state,
       EVAC_TRY(change_role(members.emplace_back(volume), request, state));
     }
   }
+  if (request.role == MirrorRole::secondary) forget_earlier_snapshots(members);
   const bool is_final = request.role == MirrorRole::demoted && needs_final_snapshot(members);
   if (request.snapshot && (is_promotion || is_final)) {
     const Result<bool> is_added = growth ? add_requested_creation(state, members, *request.snapshot)
@@ -174,6 +190,19 @@ Result<void> record_pull(VolumeRecord& volume, const SnapshotRecord& snapshot,
   volume.mirror.source_limit = snapshot.limit;
   supersede_later_snapshots(volume, snapshot.uuid);
   return {};
+}
+
+Result<std::vector<VolumeRecord>> extend_locks(const MapState& state,
+                                               const ReportMirrorRequest& request) {
+  VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
+  EVAC_TRY(check_secondary(volume));
+  for (auto [snapshot, end_time] : request.locks) {
+    EVAC_TRY(validate_snapshot_options({.keep_duration = end_time.cluster_time}));
+    end_time.cluster_time += get_retention_time(state).cluster_time;
+    // The copy can have been deleted, or have got a longer lock, since the gateway listed it.
+    std::ignore = lock_snapshot(volume, snapshot, end_time);
+  }
+  return std::vector{std::move(volume)};
 }
 
 }  // namespace
@@ -242,7 +271,13 @@ Task<Result<EmptyResponse>> MirrorService::finish_pull(const FinishPullRequest& 
       });
 }
 
-Task<Result<EmptyResponse>> MirrorService::report_mirror(const ReportMirrorRequest& request) {
+Task<Result<EmptyResponse>> MirrorService::report_mirror(const ReportMirrorRequest& request,
+                                                         const RpcServer::Peer& peer) {
+  if (!request.locks.empty()) {
+    co_return co_await commit_settings(controller_, peer, [&](const MapState& state, Transaction&) {
+      return extend_locks(state, request);
+    });
+  }
   EVAC_CO_TRY(co_await update_volume(controller_.volume_committer, request.volume,
                                      [&](VolumeRecord& volume, Transaction&) -> Result<void> {
                                        EVAC_TRY(check_secondary(volume));

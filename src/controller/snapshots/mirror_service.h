@@ -18,7 +18,8 @@ class MirrorService {
                                         const RpcServer::Peer& peer);
   Task<Result<EmptyResponse>> finish_pull(const FinishPullRequest& request,
                                           const RpcServer::Peer& peer);
-  Task<Result<EmptyResponse>> report_mirror(const ReportMirrorRequest& request);
+  Task<Result<EmptyResponse>> report_mirror(const ReportMirrorRequest& request,
+                                            const RpcServer::Peer& peer);
 
   ControllerState& controller_;
   const SessionTable& sessions_;

@@ -134,6 +134,32 @@ TEST_F(PullPlanTest, LockedSnapshotOfOneMemberIsCopiedBeforeALaterSet) {
   EXPECT_EQ(pull_snapshots(), (Names{"(single)", "both"}));
 }
 
+TEST_F(PullPlanTest, SkippedSnapshotIsCopiedOnceItIsLockedAndDelaysNoLaterOne) {
+  const Uuid skipped = take_snapshot("skipped");
+  take_snapshot("recent");
+  EXPECT_EQ(pull_snapshots(), Names{"recent"});
+  ASSERT_TRUE(lock_snapshot(sources[0], skipped, RetentionTime() + 1h));
+  take_snapshot("next");
+  EXPECT_EQ(pull_snapshots(), (Names{"next", "(skipped)", "next"}));
+}
+
+TEST_F(PullPlanTest, LockIsMissingUntilTheCopyHasItOrALongerOne) {
+  const Uuid uuid = take_snapshot("monday");
+  pull_snapshots();
+  const auto count_missing_locks = [&](Duration secondary_time) {
+    return list_missing_locks(sources[0], {}, copies[0], RetentionTime() + secondary_time).size();
+  };
+  EXPECT_EQ(count_missing_locks(0s), 0);
+  for (const Duration duration : {1h, 2h}) {
+    ASSERT_TRUE(lock_snapshot(sources[0], uuid, RetentionTime() + duration));
+    EXPECT_EQ(count_missing_locks(0s), 1);
+    ASSERT_TRUE(lock_snapshot(copies[0], uuid, RetentionTime() + duration));
+    EXPECT_EQ(count_missing_locks(1s), 0);
+  }
+  ASSERT_TRUE(lock_snapshot(copies[0], uuid, RetentionTime() + 3h));
+  EXPECT_EQ(count_missing_locks(0s), 0);
+}
+
 TEST_F(PullPlanTest, DamagedLockedSnapshotDoesNotStopTheMirror) {
   take_snapshot("damaged", {.lock_duration = 1h});
   sources[0].layers.record_loss(0);

@@ -1,0 +1,13 @@
+# A forced promotion combined snapshots of different instants (ttools-2)
+
+**Found by** an independent tester (a model), on real processes.
+
+**Symptom.** A volume left the source's group and returned, and the mirror was restarted after each change. The source was lost before the next pull. `mirror promote --force` exited 0, with an earlier snapshot in that volume than in the others.
+
+**Cause.** Without a common snapshot, `mirror start` keeps each member's last snapshot if it was pulled for the same group. It did not compare the members.
+
+**Fix.** It keeps only those of the latest instant. The returned member counts as new, so the promotion omits it, and says so. Clearing the member's role when it leaves was rejected, because a volume leaves a group in five places.
+
+**Test.** `test_forced_promotion_omits_a_member_that_has_returned_to_the_group`.
+
+**Cost.** None. The member keeps its earlier snapshot, which can be cloned.
