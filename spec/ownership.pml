@@ -17,6 +17,7 @@ mtype = {
   release_reports_unknown_write,
   eviction_clears_last_writer, eviction_raises_claim, rebuild_invalidates_tokens,
   successor_claims_once, successor_names_source, standby_supersedes_standby,
+  flush_fences_failed_write, flush_awaits_read_quorums, standby_read_checks_generation,
   barrier_unsettles, adoption_checks_activation,
   sweep_fences, sweep_all_members, sweep_commits_start_generation, sweep_notes_writer
 };
@@ -56,11 +57,7 @@ mtype:role = { closed, reader, standby, activated };
 #ifndef FOREIGN_BARRIER
 #define FOREIGN_BARRIER 0
 #endif
-/* The two limits of a migration: a write of the source has failed, and the migration is cancelled
- * after the destination has submitted a write. */
-#ifndef MIGRATES_AFTER_FAILURE
-#define MIGRATES_AFTER_FAILURE 0
-#endif
+/* The limit of a migration: it is cancelled after the destination has submitted a write. */
 #ifndef CANCELS_AFTER_WRITE
 #define CANCELS_AFTER_WRITE 0
 #endif
@@ -85,6 +82,10 @@ mtype:role = { closed, reader, standby, activated };
 #define CAN_READ(h) \
   (IS_IDLE(h) && RUNS_GUEST(h) && \
    !(has_unknown_write[h] && HAS_RULE(unknown_write_needs_barrier)))
+/* A standby that learns of a later generation from a replica reads as if it had adopted that. */
+#define ACCEPTS_RESPONSE(h, d) \
+  (role[h] != standby || known_generation[d] <= own_generation[h] || \
+   !HAS_RULE(standby_read_checks_generation))
 #define CAN_COMMIT (generation < GENERATIONS)
 /* A read quorum is named by the replica that it omits. */
 #define FIRST(omitted) (((omitted) + 1) % 3)
@@ -217,6 +218,7 @@ inline read_quorum(h, omitted) {
   if
   :: d_step {
        CAN_READ(h) && (is_settled[h] || !HAS_RULE(session_read_is_decided)) &&
+           ACCEPTS_RESPONSE(h, FIRST(omitted)) && ACCEPTS_RESPONSE(h, SECOND(omitted)) &&
            stored_version[NEWEST(omitted)] < WRITE_VERSION(own_generation[h], 0) ->
        RAISE(known_generation[FIRST(omitted)], own_generation[h]);
        RAISE(known_generation[SECOND(omitted)], own_generation[h]);
@@ -275,7 +277,8 @@ inline step_host(h) {
   :: read_quorum(h, 1)
   :: read_quorum(h, 2)
   :: d_step {
-       CAN_READ(h) && ARE_REPLICAS_EQUAL ->
+       CAN_READ(h) && ARE_REPLICAS_EQUAL &&
+           ACCEPTS_RESPONSE(h, 0) && ACCEPTS_RESPONSE(h, 1) && ACCEPTS_RESPONSE(h, 2) ->
        WHEN(HAS_RULE(session_read_fences), fence_replicas(own_generation[h]));
        source = stored_value[0];
        return_value(h, source)
@@ -434,14 +437,27 @@ inline step_controller() {
   fi
 }
 
+/* The source's flush succeeds, and the guest moves. */
+inline move_guest(omitted) {
+  d_step {
+    MIGRATION && guest_host == 0 && IS_IDLE(0) && limit[1] > 0 && last_writer != TOKEN(1) &&
+        (!has_unknown_write[0] || !HAS_RULE(flush_fences_failed_write)) ->
+    WHEN(HAS_RULE(flush_awaits_read_quorums) && !is_settled[0] &&
+             own_generation[1] < own_generation[0] && role[1] == standby,
+         RAISE(known_generation[FIRST(omitted)], own_generation[0]);
+         RAISE(known_generation[SECOND(omitted)], own_generation[0]));
+    REPORT_REACHED(has_unacknowledged_write, migration_after_failure);
+    has_unacknowledged_write = false;
+    guest_host = 1;
+    cached_value[1] = cached_value[0]
+  }
+}
+
 inline step_migration() {
   if
-  :: d_step {
-       MIGRATION && guest_host == 0 && IS_IDLE(0) && limit[1] > 0 && last_writer != TOKEN(1) &&
-           (!has_unacknowledged_write || MIGRATES_AFTER_FAILURE) ->
-       guest_host = 1;
-       cached_value[1] = cached_value[0]
-     }
+  :: move_guest(0)
+  :: move_guest(1)
+  :: move_guest(2)
   :: d_step {
        guest_host == 1 && last_writer != TOKEN(1) &&
            (!has_unacknowledged_write || CANCELS_AFTER_WRITE) ->

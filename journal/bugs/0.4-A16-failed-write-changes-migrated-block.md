@@ -1,17 +1,27 @@
-# A failed write can change a block under the destination of a migration (A16, open)
+# A failed write could change a block under the destination of a migration (A16)
 
-**Found by** Spin, with `MIGRATES_AFTER_FAILURE=1`.
+**Found by** Spin.
 
 **Symptom.** A write fails at the source, and the guest migrates. The destination reads the block, and the write then arrives.
 
 **Cause.** A standby raises no generation, so that the source can go on writing.
 
-No option was built; each fails by reasoning.
+**Fix.** [The source's `FLUSH` fences its failed writes](../../docs/design/takeover.md#live-migration), and a standby doubts a read whose response has a later generation than its record.
+
+The other options were rejected by reasoning.
 
 | Option | Why it fails |
 |---|---|
-| A barrier before the destination's first read, as an audit proposed | qemu can read when it opens the disk, long before the guest moves. Nothing in NBD marks the move. |
+| A barrier before the destination's first read, as an audit proposed | qemu can read when it opens the disk, long before the guest moves. |
 | The source's gateway commits a barrier before it reports a failure | qemu also fails a write by itself, when it has lost that gateway. The write is then still in flight. |
-| A barrier before each read of a standby | It is safe. But each read of a guest that has not written since its migration then needs a commit, and waits without controllers. |
+| A barrier before each read of a standby | Each read of a guest that has not written since its migration would need a controller. A gateway that qemu has left would also repeat the write under the new generation, unless the barrier disconnected every source. |
+| The `FLUSH` waits for the sweep | It needs no rule for the standby, but blocks a guest's flushes for as long as any extent is degraded. |
 
-Only the last closes the gap, and it ends the promise that reads need no controller. The block is one whose write the guest has seen fail.
+**Wrong guess.** The first analysis gave up, because nothing in NBD seemed to mark the move. But qemu flushes after it has stopped the guest, also if its last write has failed, and cancels the migration if that flush fails.
+A qemu that has lost its gateway must reconnect for that flush, which fences the writes of its former connection.
+
+**Tests.** `FailedWriteMigrationTest`, and `test_migration_after_a_failed_write_needs_a_barrier` with qemu 7.2. `spec/ownership.pml` has a counterexample for each of the three rules.
+The random simulation flushes the source of each migration, and its monitor no longer excuses such a change.
+
+**Cost.** After a failed write that is not repeated, a `FLUSH` needs a controller. Beside a standby, the first `FLUSH` after a reconnection or barrier does too, and waits for two members of each extent.
+Other flushes send nothing. A qemu with `cache.no-flush` is not protected.

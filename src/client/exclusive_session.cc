@@ -178,6 +178,30 @@ Task<Result<void>> ExclusiveSession::run_barrier(Generation generation, TimePoin
                        get_record().generation);
 }
 
+Task<Result<void>> ExclusiveSession::fence_failed_writes() {
+  // No other token has a successor.
+  if (get_options().token.id == TokenId::none || get_options().is_local_token ||
+      state_.get_state() == State::refused) {
+    co_return {};
+  }
+  EVAC_CO_TRY(co_await writer_.fence_failed_writes());
+  // A standby that has opened before the present generation learns it from the replicas.
+  const VolumeRecord& record = get_record();
+  const auto is_other = [&](const Standby& standby) {
+    return standby.token.id != state_.get_token().id;
+  };
+  if (record.is_settled() || record.generation <= propagated_generation_ ||
+      std::ranges::none_of(record.sessions.standbys, is_other)) {
+    co_return {};
+  }
+  const RaiseBarrierRequest request{.header = make_header(state_.get_activation_id()),
+                                    .awaits_read_quorums = true};
+  const SessionResponse response =
+      EVAC_CO_TRY(co_await call_controller(request, get_now() + get_context().io_timeout));
+  propagated_generation_ = std::max(propagated_generation_, response.volume.generation);
+  co_return {};
+}
+
 bool ExclusiveSession::accepts_connections() const {
   return get_options().token.id == TokenId::none && !state_.has_ended();
 }

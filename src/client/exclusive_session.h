@@ -40,6 +40,7 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
                                          ExtentRange range) override {
     return writer_.find_zeroed_blocks(range);
   }
+  Task<Result<void>> fence_failed_writes() override;
 
   SessionReport make_report() const override;
   void observe_record(const VolumeRecord& record) override;
@@ -71,6 +72,8 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   LayerTracker layers_;
   VolumeWriter writer_;
   Semaphore request_lock_{1};
+  /// Every read quorum knows this generation.
+  Generation propagated_generation_ = Generation::none;
   /// A connection has ended without a clean close, and none has written since.
   bool is_interrupted_ = false;
   bool is_releasing_ = false;

@@ -55,7 +55,7 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, const ReadView& vi
     co_return std::unexpected(round.describe_failure());
   }
   const auto permits_read = [&](const Quorum& quorum, Version version) {
-    return quorum.permits_read(version, view.is_known_saved(version));
+    return quorum.permits_read(version, view.is_known_saved(version, quorum.get_generation()));
   };
   HoleMap holes{std::vector(count, permits_read(tables.get_hole_quorum(entry), Version{})),
                 std::vector(count, true), tables.get_tables().size() == entry.get_members().size()};

@@ -49,6 +49,8 @@ class ReadAttempt {
 
   Task<void> run_supervisor(const Supervisor& supervise);
   bool is_complete(const BlockRead& block) const;
+  /// Precondition: `block` has content.
+  bool is_known_saved(const BlockRead& block) const;
   Contents take_contents();
   Error describe_failure() const;
   bool is_waiting_only_for_silent_disks() const;

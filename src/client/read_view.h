@@ -37,7 +37,9 @@ struct ReadView {
   static ReadView make_for_snapshot(Layer limit) { return {.limit = limit}; }
 
   bool is_for_snapshot() const { return limit != kHeadLimit; }
-  bool is_known_saved(Version version) const {
+  /// `reported_generation` is the highest one in the replicas' responses.
+  bool is_known_saved(Version version, Generation reported_generation = Generation::none) const {
+    if (is_for_standby && reported_generation > generation) return false;
     return is_for_snapshot() || is_fenced_version(version, settled_generation) ||
            (!is_ballot(version) && version >= first_own_version &&
             version < unacknowledged_version);
@@ -49,6 +51,9 @@ struct ReadView {
   Version first_own_version;
   Version unacknowledged_version;
   Layer limit = kHeadLimit;
+  /// The reader inherits the cache of the writer, whose failed write a later generation can have
+  /// fenced.
+  bool is_for_standby = false;
 };
 
 }  // namespace evac

@@ -61,8 +61,10 @@ ReadView SessionStateMachine::make_read_view(const VolumeRecord& volume,
                                       activation_generation_, *unacknowledged_version);
   }
   // No version counts as the session's own, so each fenced one must be decided.
-  return ReadView::make_for_session(volume.generation, volume.settled_generation, volume.generation,
-                                    Version{});
+  ReadView view = ReadView::make_for_session(volume.generation, volume.settled_generation,
+                                             volume.generation, Version{});
+  view.is_for_standby = !token_.predecessors.empty();
+  return view;
 }
 
 bool SessionStateMachine::start_activation() {

@@ -83,6 +83,9 @@ class Volume {
   virtual Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) = 0;
   /// Does what the first write needs. On an ordinary volume, no write probes the peer afterwards.
   virtual Task<Result<void>> acquire_writer() { return write_zeroes(0, 0); }
+  /// With an exported token, succeeds once no failed write of that token can change a block that
+  /// the destination of a live migration reads afterwards. Acknowledged writes need no such call.
+  virtual Task<Result<void>> fence_failed_writes() { co_return {}; }
   /// Describes a non-empty prefix of the range.
   virtual Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
                                                                     uint64_t length) = 0;

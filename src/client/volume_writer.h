@@ -50,6 +50,9 @@ class VolumeWriter {
   /// of its blocks.
   Task<Result<ReadView>> prepare_read(uint64_t connection_number, ExtentRange range);
 
+  /// Waits for the writes whose callers have left, and ends the generation of the unknown writes.
+  Task<Result<void>> fence_failed_writes();
+
   /// True if a write of the latest known generation has an unknown outcome.
   bool has_unfenced_write() const;
   /// Forgets the unknown writes that the cached record shows as decided.
@@ -124,6 +127,8 @@ class VolumeWriter {
   std::optional<Buffer> take_cached_block(uint64_t block_number);
 
   Task<Result<void>> wait_for_ordered_writes(uint64_t connection_number, ExtentRange range);
+  /// Returns false if a batch has no result within the I/O timeout.
+  Task<bool> wait_for_results(std::vector<std::shared_ptr<Batch>> batches) const;
   /// Returns the highest generation of the unknown writes to `range`, or Generation::none.
   Generation find_unknown_generation(ExtentRange range) const;
   /// Returns the lowest version that a write to `range` has in progress, or else the next version.

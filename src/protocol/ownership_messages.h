@@ -118,6 +118,8 @@ struct RaiseBarrierRequest {
 
   SessionHeader header;
   Generation generation = Generation::none;
+  /// The response waits until every read quorum of the volume knows the returned generation.
+  bool awaits_read_quorums = false;
 };
 
 /// The session has closed cleanly, and has no write in progress. Ends its activation, so that a

@@ -156,6 +156,32 @@ def test_destination_reconnects_before_its_first_write(cluster, start_machine):
     destination.wait_for_guest_writes()
 
 
+def test_migration_after_a_failed_write_needs_a_barrier(cluster, start_machine):
+    cluster.create_volume("scans", "4MiB")
+    cluster.kill_processes("gateway-0")
+    configuration = cluster.path / "gateway-0" / "config.toml"
+    configuration.write_text('io_timeout = "2s"\n' + configuration.read_text())
+    cluster.start_process("gateway-0")
+    options = print_drive_options(cluster, "scans")
+    source = start_machine(*options)
+    source.write_block(b"A", 1)
+    destinations = [
+        start_machine(*print_successor_options(cluster, "scans", options, gateway=1), *INCOMING)
+        for _ in range(2)]
+    controllers, servers = map(cluster.list_process_names, ("controller", "storage"))
+    cluster.pause_processes(*controllers, *servers)
+    assert "Input/output error" in source.try_write_block(b"B")
+    cluster.resume_processes(*servers)
+    source.start_migration(destinations[0])
+    source.wait_for_migration_status("failed")
+    cluster.resume_processes(*controllers)
+    cluster.run("status", "--wait")
+    wait_until(lambda: "error" not in source.try_flush(), "a flush")
+    source.migrate_to(destinations[1])
+    destinations[1].assert_block(b"A", 1)
+    destinations[1].write_block(b"C")
+
+
 def test_source_that_resumes_cannot_overwrite_the_destination(module_cluster, start_machine):
     source, options = boot_counter_guest(module_cluster, start_machine, "resumed")
     destination = start_machine(*print_successor_options(module_cluster, "resumed", options),

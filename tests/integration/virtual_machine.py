@@ -75,6 +75,9 @@ class VirtualMachine:
         """Fills a block with the byte `value`, and returns qemu's message."""
         return self._run_disk_command(f"write -P {value[0]} {index * BLOCK_SIZE} {BLOCK_SIZE}")
 
+    def try_flush(self) -> str:
+        return self._run_disk_command("flush")
+
     def write_block(self, value: bytes, index: int = 0) -> None:
         assert f"wrote {BLOCK_SIZE}/" in (message := self.try_write_block(value, index)), message
 

@@ -435,6 +435,33 @@ TEST_F(FullReplicaTest, TrimThatIsQueuedBetweenRefusedWritesSucceeds) {
   });
 }
 
+TEST_F(FullReplicaTest, ReadWaitsForAnAbandonedTrimBehindARefusedWrite) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    // Each overwrite now needs space.
+    EVAC_CO_TRY(
+        co_await client.get_controllers().call(CreateSnapshotRequest{"volume", "monday", {1, 1}}));
+    co_await sleep_for(kStartTime);
+    TaskScope writes;
+    const auto write_after = [&](Duration delay) -> Task<void> {
+      co_await sleep_for(delay);
+      EXPECT_EQ((co_await write_burst(*volume, 0, 1)).value_or(1), 0);
+    };
+    // The first write is retried for 600 ms, so the other two requests form one batch.
+    for (const Duration delay : {0ms, 200ms}) writes.spawn(write_after(delay));
+    co_await sleep_for(100ms);
+    EXPECT_FALSE(co_await run_with_timeout(200ms, volume->write_zeroes(0, kBlockSize)));
+    for (const DiskId disk : entry.current)
+      cluster.inject_faults(get_slot(disk), {.latency = 20ms});
+    const auto chunks = EVAC_CO_TRY(co_await volume->read(0, kBlockSize));
+    co_await writes.join();
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 0);
+    EXPECT_EQ(chunks[0].get_span().back(), std::byte{0});
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, IdleClientDoesNotRelyOnItsLastAnswer) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await open_empty_volume(client));

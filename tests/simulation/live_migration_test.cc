@@ -226,5 +226,89 @@ TEST_F(LiveMigrationTest, FormerConnectionOfTheDestinationNeverOverwritesItsSucc
   });
 }
 
+/// The source and the destination of one migration, whose gateways are on separate hosts.
+class FailedWriteMigrationTest : public LiveMigrationTest {
+ protected:
+  static constexpr uint8_t kFailedValue = 7;
+
+  void run_migration(const std::function<Task<Result<void>>(VolumeClient&)>& script) {
+    run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
+      const std::unique_ptr<Network> network = fabric.create_network("destination");
+      VolumeClient gateway(*client_network,
+                           {.controllers = cluster.get_controller_addresses(), .io_timeout = 1s});
+      VolumeClient other(*network, {.controllers = cluster.get_controller_addresses()});
+      const ScopeExit close_connections([&] { source = destination = nullptr; });
+      source_run = make_run_options();
+      source = co_await connect_run(gateway, source_run);
+      EVAC_CO_TRY(co_await source->write(kBlockSize, make_block(1)));
+      destination = co_await connect_run(other, make_successor_options(source_run, "b"));
+      co_await sleep_for(kStartTime);
+      failed_generation = get_record().generation;
+      co_return co_await script(gateway);
+    });
+  }
+
+  /// Delivers a delayed write of the source's first connection to `disk`.
+  Task<void> deliver_failed_write(VolumeClient& gateway, DiskId disk) {
+    std::ignore = co_await write_block(gateway, disk, failed_generation, kFailedValue, 100);
+  }
+
+  OpenOptions source_run;
+  Connection source;
+  Connection destination;
+  Generation failed_generation = Generation::none;
+};
+
+TEST_F(FailedWriteMigrationTest, FlushFencesAWriteThatHasTimedOut) {
+  run_migration([&](VolumeClient& gateway) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await source->fence_failed_writes());
+    EXPECT_EQ(get_record().generation, failed_generation);
+    for (Machine& server : cluster.get_servers()) fabric.block_link("client", server.get_host());
+    EXPECT_FALSE(co_await source->write(0, make_block(2)));
+    for (Machine& server : cluster.get_servers()) fabric.unblock_link("client", server.get_host());
+    co_await sleep_for(2 * kStartTime);
+    EVAC_CO_TRY(co_await source->fence_failed_writes());
+    const int value = co_await read_block(destination);
+    EXPECT_THAT(value, testing::AnyOf(0, 2));
+    for (const DiskId disk : entry.current) co_await deliver_failed_write(gateway, disk);
+    EXPECT_EQ(co_await read_block(destination), value);
+    co_return co_await source->write(0, make_block(3));
+  });
+}
+
+TEST_F(FailedWriteMigrationTest, FlushAfterAReconnectionWaitsForAReadQuorum) {
+  run_migration([&](VolumeClient& gateway) -> Task<Result<void>> {
+    for (const Machine& controller : cluster.get_controllers()) {
+      for (const DiskId disk : {entry.current[0], entry.current[1]})
+        fabric.block_link(controller.get_host(), get_server(disk).get_host());
+    }
+    source = co_await connect_run(gateway, source_run);
+    EXPECT_FALSE(co_await source->fence_failed_writes());
+    for (const Machine& controller : cluster.get_controllers())
+      fabric.unblock_link(controller.get_host(), get_server(entry.current[0]).get_host());
+    co_await sleep_for(2 * kStartTime);
+    co_return co_await source->fence_failed_writes();
+  });
+}
+
+TEST_F(FailedWriteMigrationTest, DestinationWithAnOutdatedRecordDecidesTheFailedWrite) {
+  run_migration([&](VolumeClient& gateway) -> Task<Result<void>> {
+    EXPECT_EQ(co_await read_block(destination), 0);
+    for (const Machine& controller : cluster.get_controllers())
+      fabric.block_link(controller.get_host(), "destination");
+    const DiskId holder = entry.current[0];
+    fabric.block_link("destination", get_server(holder).get_host());
+    co_await deliver_failed_write(gateway, holder);
+    source = co_await connect_run(gateway, source_run);
+    EVAC_CO_TRY(co_await source->fence_failed_writes());
+    // No sweep decides the block.
+    stop_controllers();
+    EXPECT_EQ(co_await read_block(destination), 0);
+    const auto stored = EVAC_CO_TRY(co_await read_replica(gateway, holder));
+    EXPECT_TRUE(stored.block.data.empty());
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::live_migration_test

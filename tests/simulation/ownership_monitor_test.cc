@@ -147,13 +147,11 @@ TEST_F(OwnershipMonitorTest, RejectsChangeByAWriteOfAnEarlierConnection) {
   EXPECT_FALSE(accepts_write(second));
 }
 
-TEST_F(OwnershipMonitorTest, AcceptsFailedWriteOfTheSourceUntilTheDestinationWrites) {
+TEST_F(OwnershipMonitorTest, RejectsFailedWriteOfTheSourceBeforeTheDestinationWrites) {
   Connection& source = open_session();
   add_write(source, 2);
   Connection& destination = connect_cache(source.cache, {TokenId{2}, {}, {TokenId{1}}});
   check_read(destination, 1);
-  check_read(destination, 2);
-  EXPECT_TRUE(accepts_write(destination));
   check_read(destination, 2);
   EXPECT_FALSE(accepts_write(destination));
 }

@@ -106,9 +106,10 @@ Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller,
 }
 
 Task<Result<void>> confirm_fence(const ControllerState& controller, VolumeId volume,
-                                 Revision revision) {
-  if (list_unfenced_servers(controller, volume, revision, {}, kReplicaCount).empty()) co_return {};
-  const std::vector<std::string> servers = co_await wait_for_fence(controller, volume, revision);
+                                 Revision revision, size_t quorum_size) {
+  if (list_unfenced_servers(controller, volume, revision, {}, quorum_size).empty()) co_return {};
+  const std::vector<std::string> servers =
+      co_await wait_for_fence(controller, volume, revision, {}, quorum_size);
   if (servers.empty()) co_return {};
   co_return make_error(ErrorCode::retry,
                        "these unreachable servers can acknowledge the writes of the previous "

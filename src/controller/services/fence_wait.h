@@ -23,7 +23,7 @@ Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller,
 /// Like wait_for_fence, but waits only for the servers that it needs. A timeout is
 /// ErrorCode::retry.
 Task<Result<void>> confirm_fence(const ControllerState& controller, VolumeId volume,
-                                 Revision revision);
+                                 Revision revision, size_t quorum_size = kReplicaCount);
 
 /// Like wait_for_fence at the present revision, and also for readers. A timeout is
 /// ErrorCode::io_error, whose message says that the volume has been `action`, such as "renamed".

@@ -254,10 +254,16 @@ Task<void> OwnershipService::record_confirmed_fence(VolumeId id, Uuid activation
 
 Task<Result<SessionResponse>> OwnershipService::raise_barrier(const RaiseBarrierRequest& request,
                                                               const RpcServer::Peer& peer) {
-  return commit_event(request.header, *peer,
-                      [&request](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
-                        return BarrierEvent{std::move(session), request.generation};
-                      });
+  const SessionResponse response = EVAC_CO_TRY(co_await commit_event(
+      request.header, *peer,
+      [&request](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
+        return BarrierEvent{std::move(session), request.generation};
+      }));
+  if (request.awaits_read_quorums) {
+    EVAC_CO_TRY(
+        co_await confirm_fence(controller_, request.header.volume, response.revision, kMajority));
+  }
+  co_return response;
 }
 
 Task<Result<SessionResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,

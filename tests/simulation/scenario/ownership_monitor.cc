@@ -195,23 +195,8 @@ void OwnershipMonitor::check_read(Cache& cache, BlockAddress address, const Oper
 bool OwnershipMonitor::is_permitted_change(const Operation& earlier, const Operation& write) const {
   const Connection& reader = connections_[earlier.connection_number - 1];
   const Connection& writer = connections_[write.connection_number - 1];
-  if (&writer.cache != &reader.cache) return false;
-  if (writer.number >= reader.number) return write.end >= earlier.start;
-  // Before its claim, the destination of a migration fences no unanswered write of its own guest.
-  return reader.is_standby && !earlier.is_write && earlier.start < reader.first_write_end &&
-         (!write.is_successful || write.end >= earlier.start) &&
-         is_migration_source(writer, reader);
-}
-
-bool OwnershipMonitor::is_migration_source(const Connection& source,
-                                           const Connection& destination) const {
-  const auto has_fenced_source = [&](const Connection& other) {
-    return other.token.id == source.token.id && !other.is_standby &&
-           other.first_state_index >= source.last_state_index &&
-           other.last_state_index <= destination.first_state_index;
-  };
-  return std::ranges::count(destination.token.predecessors, source.token.id) > 0 &&
-         std::ranges::none_of(connections_ | std::views::drop(source.number), has_fenced_source);
+  return &writer.cache == &reader.cache && writer.number >= reader.number &&
+         write.end >= earlier.start;
 }
 
 }  // namespace evac::simulation

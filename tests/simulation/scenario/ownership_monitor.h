@@ -91,9 +91,6 @@ class OwnershipMonitor {
                   const std::deque<Operation>& history);
   /// True if `write` may take effect after `earlier`, without outdating the latter's cache.
   bool is_permitted_change(const Operation& earlier, const Operation& write) const;
-  /// True if `destination` succeeds the token of `source`, and no reconnection has fenced `source`
-  /// before the open of `destination`.
-  bool is_migration_source(const Connection& source, const Connection& destination) const;
 
   Simulator& simulator_;
   const MapState& map_;

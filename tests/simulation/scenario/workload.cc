@@ -55,6 +55,7 @@ Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
     if (is_stopping_) co_return;
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is replaced while suspended.
     const std::shared_ptr<Session> session = latest_session;
+    co_await flush_migration_source(*session);
     if (random.draw_bool(plan_.scan_probability)) {
       co_await scan_volume(*session);
       continue;

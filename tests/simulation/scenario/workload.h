@@ -22,6 +22,10 @@ struct Guest {
   size_t active_write_count = 0;
   /// A migration waits for the writes in progress.
   size_t pause_count = 0;
+  /// The `move_count` of the latest migration that has asked the source to flush, and of the latest
+  /// one for which that has succeeded.
+  uint64_t flush_request_count = 0;
+  uint64_t flushed_move_count = 0;
 };
 
 struct TestVolume {
@@ -102,6 +106,9 @@ class Workload {
   Task<SessionResult> open_plain_session(const Client& client, bool is_read_only);
   Task<SessionResult> connect_guest(const Client& client, std::shared_ptr<Guest> guest);
   Task<SessionResult> migrate_guest(const Client& client, std::shared_ptr<Guest> guest);
+
+  /// Runs on the source's client, if a migration waits for it.
+  static Task<void> flush_migration_source(Session& session);
 
   Task<void> run_worker(const std::shared_ptr<Session>& latest_session, size_t client_index);
   Task<void> scan_volume(Session& session);

@@ -172,12 +172,28 @@ Task<Workload::SessionResult> Workload::migrate_guest(const Client& client,
   const ScopeExit resume_guest([&] { --guest->pause_count; });
   while (guest->active_write_count > 0) co_await sleep_for(10ms);
   if (guest->move_count != move_count) co_return make_cancelled_move_error();
+  guest->flush_request_count = move_count;
+  const TimePoint deadline = get_now() + kSessionRequestTimeout;
+  while (guest->flushed_move_count < move_count && get_now() < deadline) co_await sleep_for(10ms);
+  if (guest->move_count != move_count) co_return make_cancelled_move_error();
+  if (guest->flushed_move_count != move_count) {
+    client.volume.writer_index = guest->client_index;
+    co_return make_cancelled_move_error();
+  }
   guest->token = token;
   guest->host = client.host;
   guest->client_index = client.index;
   guest->cache.connection_number = session->connection.number;
   session->guest = guest;
   co_return session;
+}
+
+Task<void> Workload::flush_migration_source(Session& session) {
+  if (!session.guest || session.is_closed || session.is_replaced()) co_return;
+  Guest& guest = *session.guest;
+  const uint64_t move_count = std::exchange(guest.flush_request_count, 0);
+  if (move_count != 0 && co_await session.handle->fence_failed_writes())
+    guest.flushed_move_count = std::max(guest.flushed_move_count, move_count);
 }
 
 }  // namespace evac::simulation
