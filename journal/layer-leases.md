@@ -25,3 +25,27 @@ The peers' layers are kept with the replica, and do not enter the shard's view. 
 
 A writer that is hostile before the seal decides the snapshot's contents anyway, but it can also leave them undecided. Detecting that needs a comparison of all three members of each extent at the
 snapshot's limit, before the snapshot is ready. Replicas keep no digest for a limit, and an absent member cannot be compared, so it has the cost of the fourth option.
+
+**A failed attempt.** The read half of the third option was built: a snapshot's read returns only a version that two members report. In a scripted simulation, one member had a forged version, and the block was read ten times in each state.
+
+| State | Result of all ten reads |
+|---|---|
+| All members respond | The original value |
+| One of the other two is unreachable | A timeout |
+| That member has been drained | The forged value, because the target copies the highest version |
+
+So the snapshot still changes, and a read that succeeds today fails. The code was not kept.
+
+**Why the synchronization cannot repair that.** It could copy the version of the majority while three members respond. But let A have a higher version than B, after a power loss that has destroyed C. Either A was forged, and earlier reads have returned
+B's version. Or B has lost its last seconds, which the promises cover, and they have returned A's. The two disks store the same in both cases. Any rule that runs after the snapshot is ready thus changes a snapshot, or gives up an acknowledged write, in one of them.
+Only the comparison before it is ready remains. It would leave every volume of a TLS library client or attachment without new snapshots while any of its disks is absent, to keep a tenant from damaging data that it can overwrite anyway.
+
+`evac fsck` now reports such a block, unless it has been overwritten since.
+
+## A member without controllers and peers
+
+An independent tester (a model) stopped the controllers, and cut one server off from its peers. The writes of a `client` certificate to that server's extents then failed, although the client reached every member (tclients-2).
+With one controller down, they stalled for 1.8 to 6.6 s, until the member was replaced.
+
+That member receives the same messages if the controllers run elsewhere and have sealed a snapshot, even the volume's first. It can thus refuse in both cases, or let the snapshot change in the second. It refuses.
+The client could relay a confirmation of the peers, but only a signed one would be worth anything, and servers sign nothing. This stays open, with an expected failure in `LayerLeaseTest`.

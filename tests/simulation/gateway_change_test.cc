@@ -2,6 +2,7 @@
 
 #include "map/ownership.h"
 #include "simulation/scripted_takeover.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::gateway_change_test {
 namespace {
@@ -139,6 +140,19 @@ TEST_F(GatewayChangeTest, DelayedFirstWriteOfAClosedConnectionRefusesNoSuccessor
     EXPECT_FALSE(co_await closed->write(0, make_block(kAbandonedValue)));
     EXPECT_EQ(co_await read_block(successor), 0);
     co_return co_await successor->write(0, make_block(1));
+  });
+}
+
+TEST_F(GatewayChangeTest, DelayedFirstWriteAfterAThirdOpenOverwritesNothingOfTheSuccessor) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection closed = co_await connect_remote_peer(gateway, 0);
+    const Connection successor = co_await connect(other, "a");
+    EXPECT_EQ(co_await read_block(successor), 0);
+    co_await (co_await connect(other, "b"))->close();
+    const bool has_written = (co_await closed->write(0, make_block(kAbandonedValue))).has_value();
+    EXPECT_EQ((co_await successor->write(0, make_block(1))).has_value(), !has_written);
+    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(has_written));
+    co_return {};
   });
 }
 

@@ -128,6 +128,18 @@ TEST_F(LayerLeaseTest, MemberThatHasMissedASnapshotAcceptsItsLayerWithoutControl
   });
 }
 
+TEST_F(LayerLeaseTest, WriteWithoutControllersSucceedsBesideAMemberWithoutPeers) {
+  run_tenant([&](VolumeClient&, const Connection& writer) -> Task<Result<void>> {
+    stop_controllers();
+    for (const DiskId disk : {entry.current[1], entry.current[2]})
+      fabric.block_link(get_server(disk).get_host(), get_server(entry.current[0]).get_host());
+    co_await sleep_for(kLayerLeaseExpiryDelay);
+    const Result<void> result = co_await run_with_timeout(10s, writer->write(0, make_block(3)));
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(result));
+    co_return {};
+  });
+}
+
 TEST_F(LayerLeaseTest, WriteToOneMemberBeforeTheCreationLeavesTheSnapshotUndecided) {
   run_tenant([&](VolumeClient& tenant, const Connection&) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await forge_write(tenant, entry.current[0]));

@@ -162,5 +162,28 @@ TEST_F(VolumeNameTest, DelayedCreationDoesNotTakeTheNameOfItsRenamedVolume) {
   });
 }
 
+TEST_F(VolumeNameTest, DelayedCreationTakesEffectOnlyWhileItsConnectionIsOpen) {
+  run_client([&](VolumeClient&) -> Task<Result<void>> {
+    co_await sleep_for(kStartTime);
+    for (const bool is_closed : {true, false}) {
+      std::optional<RpcClientPool> connections(*client_network);
+      std::optional<ControllerClient> controllers(std::in_place, *connections,
+                                                  cluster.get_controller_addresses());
+      for (RpcClient* controller : controllers->get_connections())
+        EVAC_CO_TRY(co_await controller->call(ListVolumesRequest{}));
+      for (Machine& controller : cluster.get_controllers()) controller.pause_process();
+      EXPECT_FALSE(co_await controllers->call(
+          CreateVolumeRequest{"volume", kExtentSize, false, get_random().draw_uuid()}, 100ms));
+      controllers.reset();
+      if (is_closed) connections.reset();
+      co_await sleep_for(10ms);
+      for (Machine& controller : cluster.get_controllers()) controller.resume_process();
+      co_await sleep_for(kStartTime);
+      EXPECT_EQ(map.get_volumes().empty(), is_closed);
+    }
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::volume_name_test
