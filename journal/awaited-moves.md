@@ -35,3 +35,27 @@ The long requests do not depend on the verification. The load is open-loop and e
 | Every verification as a last copy | A single returning server would preempt clients although two copies are verified. |
 | Raising the priority once a synchronization has its tables | The extents that wait for one of the disk's 16 synchronizations would not be seen. |
 | A query before every synchronization | It doubles the requests of every restart. After the first second, most replicas are verified. |
+
+## Sweeps beside a changing writer
+
+For [J57](bugs/0.4-J57-sweep-misses-changing-writer.md), a simulated writer of 64 extents on 12 `nearline` disks was killed and restarted periodically. The six servers restarted in turn, each 1 s after
+the previous one's moves had ended. These are the **simulated** seconds of ten snapshots in one run; a failure takes 85.
+
+| Writer's period; server's downtime | Before | Prompt sweeps | Also 10 s before an absent member is replaced |
+|---|---|---|---|
+| 2.3 s; 3 s | 1 to 49, and 3 failures | 1 to 15 | 1 to 11 |
+| 3 s; 3 s | 8 to 75, and 4 failures | 1 to 9 | 1 to 10 |
+| 3 s; 8 s | 1 to 71 | 0.1 to 26 | 7 to 20, and one immediate refusal that was not traced |
+
+The delay before a replacement was meant to save copies for a restart. It gains little, and doubles the typical time beside a longer outage, so it was dropped.
+With a fixed 4 s between the restarts, some extents were always moving, and both variants still failed in a sixth to five sixths of the attempts, except prompt sweeps with a downtime of 8 s.
+
+## Waits that remain
+
+| Case | Result | What stands in the way |
+|---|---|---|
+| Two members are dead or hang (J56) | With 128 MiB, requests waited 7 to 10 simulated seconds beside a member with write errors, 27 s beside one with 100 ms per request, and 89 to 102 s with 500 ms. That is the time of the copy, whose limit is 64 s in the last case. | A read needs two of `current`. One member cannot prove that the other two have not returned and replaced it, so this needs a new quorum rule. None was built. |
+| All members have bad sectors in a drain, and the volume is unsettled (J42) | A session's reads took up to 15 and 31 simulated seconds, against 6 to 7 s on a settled volume. | The same: a ballot needs two of `current`, which stall for 7 s at each sector. |
+| The last copy is on a server that its peers cannot reach (J41) | The repair waits, and ends once the network does. | A relay needs a process that reaches both servers. A controller's certificate may not read blocks, and that is worth more than this case of three faults. |
+| A drain at 99% of the clients' space (J53) | Not run again. | That is 86.6% of each disk, and planned moves stop at 86% so that clients keep their space. `status` names the capacity to add. |
+| `disk undrain` | 36 moves of 64 MiB ended in 4.5 to 5 simulated seconds at the reference load, and none completed. Without clients, 2,844 ended within 0.5 s. | The undrained disk first fetches the writes that it has missed. A leader starts 512 such cancellations at once, and 128 more each second. |

@@ -8,7 +8,7 @@
 | `health` is `ok` beside damage that nobody has read | Open: only a read, a scrub or `fsck` finds it. |
 | Rebalancing stopped at a restart of the controllers | Fixed in 0.1.1 |
 | A firewalled server receives new extents until a move fails | [Open](../placement.md#left-open) |
-| At 99% full, a drain blocks after 3 TB instead of 23 | [Open](../placement.md#left-open) |
+| At 99% full, a drain blocks after 3 TB instead of 23 | [The limit of planned moves](../awaited-moves.md#waits-that-remain) |
 | A client does not notice a stuck thread behind forwarding | [Open](../connection-limit.md#limits) |
 | On a very small disk, a thin volume can take a new reservation's space | Open; `reservation_at_risk` reports it. |
 | In one storm that was short of space, three extents stayed exposed although earlier moves could have served them | Not traced |

@@ -5,6 +5,7 @@
 #include "protocol/copy_messages.h"
 #include "server/copy/buffer_budget.h"
 #include "simulation/scripted_extent.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::dying_disk_test {
 namespace {
@@ -155,6 +156,26 @@ TEST_F(DyingDiskTest, RepairEndsBesideMemberThatItsPeersCannotReach) {
     co_await sleep_for(20s);
     EXPECT_FALSE(is_member(entry.current[1]));
     EXPECT_TRUE(map.get_leader()->blocked.unreachable_disks.empty());
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
+    co_return {};
+  });
+}
+
+TEST_F(DyingDiskTest, RepairEndsIfItsPeersCannotReachTheLastCopy) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    block_peer_links(entry.current[0]);
+    cluster.inject_faults(get_slot(entry.current[1]), {.fail = true});
+    cluster.inject_faults(get_slot(entry.current[2]), {.fail = true});
+    co_await sleep_for(30s);
+    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(is_member(entry.current[1])));
+    const std::string host = get_server(entry.current[0]).get_host();
+    for (const Machine& server : cluster.get_servers()) {
+      if (server.get_host() == host) continue;
+      fabric.unblock_link(host, server.get_host());
+      fabric.unblock_link(server.get_host(), host);
+    }
+    co_await wait_until_replaced(entry.current[1]);
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
     co_return {};
   });

@@ -3,6 +3,7 @@
 #include "protocol/copy_messages.h"
 #include "server/replica/disk_monitor.h"
 #include "simulation/scripted_extent.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::last_source_test {
 namespace {
@@ -103,6 +104,19 @@ TEST_F(LastSourceTest, RepairWaitsForTheTableOfTheOnlyReadableMember) {
     co_await sleep_for(1s);
     load.spawn(rewrite_source());
     co_await wait_for_move();
+    co_return {};
+  });
+}
+
+TEST_F(LastSourceTest, ReadDoesNotWaitForTheWholeCopyOfASlowLastMember) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await create_filled_extent(client));
+    EVAC_CO_TRY(co_await drain_members(client, {kDeath, kDeath, kHighLatency}));
+    co_await sleep_for(1s);
+    const bool has_read = (co_await run_with_timeout(5s, volume->read(0, kBlockSize))).has_value();
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_read));
+    co_await wait_for_move();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
     co_return {};
   });
 }

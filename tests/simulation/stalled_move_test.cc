@@ -80,6 +80,47 @@ TEST_F(PausedMoveTest, IsCancelledOnceTrimsWaitForAFloor) {
   });
 }
 
+class ChangingWriterTest : public ScriptedClusterTest {
+ protected:
+  static constexpr uint64_t kBlockCount = 256;
+
+  ChangingWriterTest() : ScriptedClusterTest({.keeps_runtime_files = true}) {}
+};
+
+TEST_F(ChangingWriterTest, SnapshotEndsInTheFirstIntervalWithAllServers) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const VolumeRecord record =
+        EVAC_CO_TRY(co_await create_volume(client, "volume", kBlockCount * kBlockSize));
+    const OpenOptions options{.client = {.host = "writer"}, .token = make_session_token(record)};
+    Machine writer_host(simulator, fabric, "writer", [&](Network& network) -> Task<void> {
+      VolumeClient writer(network, {.controllers = cluster.get_controller_addresses()});
+      const auto volume = (co_await writer.open_volume("volume", options)).value();
+      for (;; co_await sleep_for(100ms)) {
+        std::ignore = co_await volume->write(0, make_block(1));
+      }
+    });
+    const auto restart_writer = [&]() -> Task<void> {
+      while (true) {
+        co_await sleep_for(2s);
+        writer_host.stop_process(StopKind::kill);
+        writer_host.start_process();
+      }
+    };
+    TaskScope restarts;
+    restarts.spawn(restart_writer());
+    // Within the grace period, the failed sweeps reach their longest retry delay.
+    Machine& server = get_server(map.find_entry({record.id, 1})->current[0]);
+    server.stop_process(StopKind::kill);
+    co_await sleep_for(19s);
+    server.start_process();
+    const TimePoint start_time = get_now();
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        CreateSnapshotRequest{"volume", "snapshot", get_random().draw_uuid()}, 1min));
+    EXPECT_LT((get_now() - start_time) / 1ms, 4000);
+    co_return {};
+  });
+}
+
 /// Three of six servers run at first.
 class MakingRoomTest : public ScriptedClusterTest {
  protected:

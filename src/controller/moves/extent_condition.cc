@@ -94,12 +94,6 @@ bool awaits_floor(const Fleet& fleet, const ExtentEntry& entry) {
   });
 }
 
-bool awaits_sweep(const MapState& state, VolumeId id) {
-  const VolumeRecord* volume = state.find_volume(id);
-  return volume != nullptr && !volume->is_settled() &&
-         (volume->snapshots.creation || (volume->transfer && volume->has_owner()));
-}
-
 /// For an extent with an absent member of `current`.
 std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& settings,
                                          ExtentId extent, const ExtentEntry& entry) {
@@ -198,6 +192,12 @@ bool awaits_target(const Fleet& fleet, const ExtentEntry& entry) {
 }
 
 }  // namespace
+
+bool awaits_sweep(const MapState& state, VolumeId id) {
+  const VolumeRecord* volume = state.find_volume(id);
+  return volume != nullptr && !volume->is_settled() &&
+         (volume->snapshots.creation || (volume->transfer && volume->has_owner()));
+}
 
 bool is_extent_awaited(const Fleet& fleet, const MapState& state, ExtentId extent,
                        const ExtentEntry& entry) {

@@ -55,7 +55,10 @@ bool needs_attention(const FleetDisk& disk);
 std::optional<MoveKind> find_misplacement(const Fleet& fleet, const MapState& state,
                                           const ExtentEntry& entry);
 
-/// True if a snapshot or a transfer waits for the sweep of the volume, or trims wait for a version
+/// True if a snapshot or a transfer waits for the sweep of volume `id`.
+bool awaits_sweep(const MapState& state, VolumeId id);
+
+/// True if `awaits_sweep` holds for the volume, or trims wait for a version
 /// floor. Both need the extent on online disks and without a transition. Its absent members then
 /// get no grace period, and its open move gets the priority of repairs, or is cancelled in a pause.
 bool is_extent_awaited(const Fleet& fleet, const MapState& state, ExtentId extent,

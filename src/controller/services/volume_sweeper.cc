@@ -3,6 +3,7 @@
 #include <set>
 
 #include "controller/map/volume_update.h"
+#include "controller/moves/extent_condition.h"
 #include "protocol/resolution_messages.h"
 
 namespace evac {
@@ -10,9 +11,16 @@ namespace {
 
 constexpr Duration kSweepInterval = 500ms;
 constexpr Duration kMaximumSweepRetryDelay = 8s;
+/// The retry delay of a sweep that a snapshot or transfer waits for, plus a time for each extent.
+constexpr Duration kAwaitedRetryDelay = 100ms;
+constexpr Duration kAwaitedRetryDelayPerExtent = 5us;
 constexpr Duration kExtentResolutionTimeout = 10s;
 constexpr size_t kResolutionsPerVolume = 16;
 constexpr size_t kResolutionsPerLeader = 128;
+
+bool has_had_writer(const VolumeRecord& initial, const VolumeRecord& volume) {
+  return initial.sessions.writer || volume.sessions.last_claim != initial.sessions.last_claim;
+}
 
 class VolumeSweeper {
  public:
@@ -21,15 +29,17 @@ class VolumeSweeper {
   Task<void> run() {
     while (true) {
       co_await sleep_for(kSweepInterval);
-      for (const auto& [id, volume] : controller_.get_map().get_volumes()) {
-        if (needs_sweep(&volume, volume.generation) && swept_volumes_.insert(id).second) {
-          sweeps_.spawn(sweep_volume(volume));
-        }
-      }
+      for (const auto& [id, volume] : controller_.get_map().get_volumes()) start_sweep(volume);
     }
   }
 
  private:
+  void start_sweep(const VolumeRecord& volume) {
+    if (needs_sweep(&volume, volume.generation) && swept_volumes_.insert(volume.id).second) {
+      sweeps_.spawn(sweep_volume(volume));
+    }
+  }
+
   bool needs_sweep(const VolumeRecord* volume, Generation generation) const {
     return volume != nullptr && volume->settled_generation < generation && !volume->is_shared &&
            volume->state == VolumeState::ready && controller_.check_reconciled() &&
@@ -44,12 +54,12 @@ class VolumeSweeper {
     std::vector<bool> is_extent_settled;
     for (Duration delay = kSweepInterval;
          needs_sweep(controller_.get_map().find_volume(id), generation) &&
-         get_revision_base() == revision_base;
+         get_revision_base() == revision_base && !is_superseded(initial);
          delay = std::min(2 * delay, kMaximumSweepRetryDelay)) {
       is_extent_settled.resize(controller_.get_map().get_extent_count(id));
       std::ignore = co_await run_concurrently(
           is_extent_settled.size(), kResolutionsPerVolume, [&](size_t index) -> Task<Result<void>> {
-            if (is_extent_settled[index]) co_return {};
+            if (is_extent_settled[index] || is_superseded(initial)) co_return {};
             if (co_await resolve_extent({id, static_cast<uint32_t>(index)}, generation)) {
               is_extent_settled[index] = true;
             }
@@ -61,19 +71,31 @@ class VolumeSweeper {
           return make_error(ErrorCode::conflict, "the extents of volume={} have changed", id);
         }
         // Frequent opens would otherwise overtake every sweep.
-        const bool has_had_writer =
-            initial.sessions.writer || volume.sessions.last_claim != initial.sessions.last_claim;
         volume.settled_generation =
-            std::max(volume.settled_generation, has_had_writer ? generation : volume.generation);
+            std::max(volume.settled_generation,
+                     has_had_writer(initial, volume) ? generation : volume.generation);
         return {};
       };
       if (std::ranges::count(is_extent_settled, false) == 0 &&
           co_await update_volume(controller_.volume_committer, id, settle_volume)) {
         break;
       }
-      co_await sleep_for(delay);
+      const TimePoint retry_time = get_now() + delay;
+      do {
+        co_await sleep_for(std::min(delay, kAwaitedRetryDelay + kAwaitedRetryDelayPerExtent *
+                                                                    std::ssize(is_extent_settled)));
+      } while (get_now() < retry_time && !awaits_sweep(controller_.get_map(), id));
     }
     swept_volumes_.erase(id);
+    if (awaits_sweep(controller_.get_map(), id))
+      start_sweep(*controller_.get_map().find_volume(id));
+  }
+
+  /// True if a snapshot or transfer waits, and a sweep from `initial` cannot settle the volume.
+  bool is_superseded(const VolumeRecord& initial) const {
+    if (!awaits_sweep(controller_.get_map(), initial.id)) return false;
+    const VolumeRecord& volume = *controller_.get_map().find_volume(initial.id);
+    return volume.generation > initial.generation && has_had_writer(initial, volume);
   }
 
   Revision get_revision_base() const {
