@@ -87,9 +87,10 @@ void Rebalancer::interrupt_moves() {
 
 void Rebalancer::start_move(const Proposal& proposal,
                             std::optional<std::vector<ExtentId>> alternatives) {
-  const auto [running, is_new] =
-      moves_.try_emplace(proposal.extent, proposal, std::move(alternatives));
-  if (is_new) running->second.task.spawn(run_move(running->second));
+  const auto [running, is_new] = moves_.try_emplace(proposal.extent, proposal);
+  if (!is_new) return;
+  running->second.alternatives = std::move(alternatives);
+  running->second.task.spawn(run_move(running->second));
 }
 
 /// The map does not show which extents are empty, and most of those of a disk can be.
