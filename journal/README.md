@@ -33,6 +33,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [Writer sessions: the client](writer-sessions.md)
 - [Writer sessions: the map and the controllers](writer-sessions-controller.md)
 - [Sessions that have only read, across an upgrade or a live migration](sessions-across-upgrade-and-migration.md)
+- [A running writer keeps its volume](running-writers.md)
 
 ### Clients and gateways
 

@@ -11,7 +11,8 @@ mtype = {
   no_rule,
   token_is_identity, token_limit, activation_raises_generation, reconnection_activates,
   ended_writer_unsettles, refused_open_raises_claim, claim_before_send, claim_checks_activation,
-  claim_clears_owner_tokens,
+  claim_clears_owner_tokens, refusal_ends_successor, resumption_raises_claim,
+  reactivation_checks_connection,
   claim_adopts_generation, session_read_is_decided, session_read_fences,
   unknown_write_needs_barrier, release_checks_activation, release_ends_activation,
   release_reports_unknown_write,
@@ -71,7 +72,10 @@ mtype:role = { closed, reader, standby, activated };
 #define TOKEN(h) (HAS_RULE(token_is_identity) * (h) + 1)
 #define THIRD_TOKEN 3
 #define IS_SUCCESSOR(h) (MIGRATION && (h) == 1)
-#define IS_ELIGIBLE(h) \
+#define IS_REFUSED(h) \
+  (is_refused[h] || (IS_SUCCESSOR(h) && is_refused[0] && HAS_RULE(refusal_ends_successor)))
+#define IS_ELIGIBLE(h) (HAS_VALID_HISTORY(h) && !IS_REFUSED(h))
+#define HAS_VALID_HISTORY(h) \
   (!HAS_RULE(token_limit) || last_writer == TOKEN(h) || last_claim == limit[h] || \
    is_owner_token[h] || \
    (IS_SUCCESSOR(h) && \
@@ -100,7 +104,7 @@ mtype:role = { closed, reader, standby, activated };
 byte generation, settled_generation, activation, last_writer, last_claim = 1;
 bool has_writer;
 /* Any session can run on the owner's host, which is the worst case. */
-bool is_owner_token[2];
+bool is_owner_token[2], is_refused[2];
 /* The highest last_claim of any history, and the record before the latest claim. */
 byte claim_count = 1, earlier_writer, earlier_claim = 1;
 
@@ -154,6 +158,7 @@ inline check_state() {
 inline raise_claim() {
   claim_count++;
   last_claim = claim_count;
+  is_refused[0] = false; is_refused[1] = false;
   WHEN(HAS_RULE(claim_clears_owner_tokens), is_owner_token[0] = false; is_owner_token[1] = false)
 }
 
@@ -258,12 +263,36 @@ inline step_host(h) {
        is_owner_token[h] = last_writer != TOKEN(h);
        adopt_generation(h)
      }
-  /* An open beside a writer that the controller does not end. */
+  /* The last writer reconnects, and remains the writer. */
   :: d_step {
-       has_writer && last_writer != TOKEN(h) && !IS_SUCCESSOR(h) && limit[h] == 0 ->
-       open_connection(h, reader);
-       WHEN(HAS_RULE(refused_open_raises_claim), raise_claim());
+       CAN_COMMIT && limit[h] > 0 && last_writer == TOKEN(h) ->
+       open_connection(h, activated);
+       source = has_writer;
+       commit_activation();
+       has_writer = true;
+       WHEN(!source && HAS_RULE(resumption_raises_claim), commit_host_claim(h));
+       own_activation[h] = activation;
        adopt_generation(h)
+     }
+  /* A connection activates again for its first write, after the open of another token. */
+  :: d_step {
+       CAN_COMMIT && role[h] == activated && pending_value[h] > 0 && !has_claim[h] &&
+           own_activation[h] != activation && IS_ELIGIBLE(h) ->
+       commit_activation();
+       own_activation[h] = activation;
+       is_owner_token[h] = last_writer != TOKEN(h);
+       adopt_generation(h);
+       REPORT_REACHED(true, reactivation)
+     }
+  /* An open beside a writer that the controller does not end. The refusal names the token, or
+   * raises last_claim beside controllers of release 0.4. */
+  :: atomic {
+       has_writer && last_writer != TOKEN(h) && !IS_SUCCESSOR(h) && limit[h] == 0 ->
+       d_step { open_connection(h, reader); adopt_generation(h) }
+       if
+       :: d_step { WHEN(HAS_RULE(refused_open_raises_claim), raise_claim()); skip }
+       :: is_refused[h] = true
+       fi
      }
   :: d_step {
        OPENS_AS_STANDBY(h) && limit[0] > 0 ->
@@ -294,7 +323,7 @@ inline step_host(h) {
   :: d_step {
        pending_value[h] > 0 && role[h] == activated && !has_claim[h] && IS_ELIGIBLE(h) &&
            own_activation[h] == activation ->
-       WHEN(HAS_RULE(claim_before_send), commit_host_claim(h));
+       WHEN(HAS_RULE(claim_before_send) && !has_writer, commit_host_claim(h));
        WHEN(HAS_RULE(claim_adopts_generation), adopt_generation(h));
        has_claim[h] = true
      }
@@ -375,6 +404,13 @@ inline step_network() {
        commit_host_claim(delayed_host);
        send_write(generation, delayed_value);
        delayed_host = 0; delayed_activation = 0; delayed_value = 0
+     }
+  /* Only a reconnection closes a connection that has a write, so this one is not the latest. */
+  :: d_step {
+       !HAS_RULE(reactivation_checks_connection) && delayed_activation > 0 && CAN_COMMIT &&
+           IS_ELIGIBLE(delayed_host) ->
+       commit_activation();
+       delayed_activation = activation
      }
   :: d_step {
        delayed_value > 0 && delayed_activation == 0 && CAN_COMMIT && IS_ELIGIBLE(1) &&
@@ -468,7 +504,7 @@ inline step_migration() {
      }
   /* A session that is no part of the migration takes the volume and writes. */
   :: d_step {
-       MIGRATION && limit[0] > 0 && CAN_COMMIT && write_count < WRITES && sent_count <= WRITES ->
+       MIGRATION && CAN_COMMIT && write_count < WRITES && sent_count <= WRITES ->
        commit_activation();
        COMMIT_CLAIM(THIRD_TOKEN);
        write_count++;

@@ -44,7 +44,20 @@ Task<Result<void>> ExclusiveSession::open_session(Duration timeout) {
   // process once a report lacks its connections.
   co_await get_context().reports.wait_for_reports();
   while (state_.get_state() == State::opening) EVAC_CO_TRY(co_await request_activation(deadline));
+  if (state_.get_state() == State::active && state_.get_write_generation()) {
+    claim_renewal_.spawn(renew_claim());
+  }
   co_return {};
+}
+
+Task<void> ExclusiveSession::renew_claim() {
+  while (state_.get_state() == State::active && !state_.has_claimed()) {
+    const Semaphore::Permit lock = co_await request_lock_.acquire();
+    if (state_.get_state() != State::active) break;
+    const Result<void> result =
+        co_await request_claim(get_now() + get_context().session_timeouts.open);
+    if (!result && !is_transient(result.error().code)) break;
+  }
 }
 
 void ExclusiveSession::open_without_controllers() {
@@ -52,30 +65,46 @@ void ExclusiveSession::open_without_controllers() {
 }
 
 Task<Result<void>> ExclusiveSession::request_activation(TimePoint deadline) {
-  if (!state_.start_activation()) {
-    get_change_signal().notify_all();
-    co_return {};
-  }
   const Uuid activation_id = get_random().draw_uuid();
-  const SessionResponse response = EVAC_CO_TRY(co_await call_controller(
-      ActivateSessionRequest{make_header(activation_id), get_record().generation,
-                             state_.get_token().limit == Generation::none},
-      deadline));
+  ActivateSessionRequest request{
+      .header = make_header(activation_id),
+      .observed_generation = get_record().generation,
+      .is_new_token = state_.get_token().limit == Generation::none,
+      .first_activation_id = state_.get_first_activation_id(),
+      .are_controllers_upgraded = get_context().reports.are_controllers_upgraded()};
+  if (state_.get_state() == State::opening &&
+      is_unreleased_writer(get_record(), state_.get_token().id)) {
+    state_.start_claim();
+    get_context().reports.record_change();
+    request.writer = get_writer_process();
+  }
+  const SessionResponse response =
+      EVAC_CO_TRY(co_await call_controller(std::move(request), deadline));
   state_.complete_activation(activation_id, response);
   get_volume().update_record(response.volume, response.revision);
   co_return {};
 }
 
-Task<Result<SessionResponse>> ExclusiveSession::request_claim(TimePoint deadline) {
+WriterProcess ExclusiveSession::get_writer_process() const {
   const ClientContext& context = get_context();
-  return call_controller(ClaimVolumeRequest{make_header(state_.get_activation_id()),
-                                            {context.instance, context.report_sequence_number},
-                                            state_.get_state() == State::standby,
-                                            state_.get_standby_generation()},
-                         deadline);
+  return {context.instance, context.report_sequence_number, context.is_polled};
+}
+
+Task<Result<void>> ExclusiveSession::request_claim(TimePoint deadline) {
+  state_.start_claim();
+  get_context().reports.record_change();
+  const ClaimVolumeRequest request{make_header(state_.get_activation_id()), get_writer_process(),
+                                   state_.get_state() == State::standby,
+                                   state_.get_standby_generation(),
+                                   get_options().token.id != TokenId::none};
+  const SessionResponse response = EVAC_CO_TRY(co_await call_controller(request, deadline));
+  state_.complete_claim(response);
+  get_volume().update_record(response.volume, response.revision);
+  co_return {};
 }
 
 Task<Result<void>> ExclusiveSession::prepare_write(const Connection& connection) {
+  connection.has_written = true;
   if (!state_.is_writing()) {
     // The write of a closed connection must not make the token of its successor ineligible.
     if (connection.gate) co_await connection.gate();
@@ -114,32 +143,42 @@ Task<Result<void>> ExclusiveSession::run_claim(TimePoint deadline) {
   const Semaphore::Permit lock = co_await request_lock_.acquire();
   while (!state_.is_writing() && !state_.has_ended()) {
     if (state_.get_state() == State::inactive) {
-      EVAC_CO_TRY(co_await check_peer_connected());
+      EVAC_CO_TRY(co_await check_reactivation());
       if (!state_.has_ended()) EVAC_CO_TRY(co_await request_activation(deadline));
       continue;
     }
-    state_.start_claim();
-    get_context().reports.record_change();
-    const SessionResponse response = EVAC_CO_TRY(co_await request_claim(deadline));
-    state_.complete_claim(response);
-    get_volume().update_record(response.volume, response.revision);
+    EVAC_CO_TRY(co_await request_claim(deadline));
   }
   co_return {};
 }
 
-Task<Result<void>> ExclusiveSession::check_peer_connected() {
-  const std::optional<Activation>& activation = get_record().sessions.activation;
-  if (get_options().token.id != TokenId::none || !activation ||
-      activation->client != client_name_) {
+Task<Result<void>> ExclusiveSession::check_reactivation() {
+  if (get_options().is_local_token) co_return {};
+  if (get_options().token.id != TokenId::none) {
+    if (state_.can_activate(get_record()) && co_await probe_connections(false)) co_return {};
+    if (!state_.has_ended()) state_.disconnect_peer();
+    get_change_signal().notify_all();
     co_return {};
   }
+  const std::optional<Activation>& activation = get_record().sessions.activation;
+  if (!activation || activation->client != client_name_ || co_await probe_connections(true)) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::io_error,
+                       "write dropped: its connection is closed, and {} has opened volume '{}' "
+                       "through another gateway",
+                       client_name_, get_record().name);
+}
+
+Task<bool> ExclusiveSession::probe_connections(bool is_open_by_default) {
   const auto is_connected = std::make_shared<bool>(false);
   const auto probe_peer = [](const WriteGate& gate, std::shared_ptr<bool> is_any_connected,
                              Signal& changed) -> Task<void> {
     const ScopeExit notify([&] { changed.notify_all(); });
-    if (!gate.probe_peer || co_await gate.probe_peer()) *is_any_connected = true;
+    if (gate.probe_peer && co_await gate.probe_peer()) *is_any_connected = true;
   };
   for (Connection& connection : get_connections()) {
+    if (!connection.gate.probe_peer && is_open_by_default) co_return true;
     connection.gate_tasks.spawn(probe_peer(connection.gate, is_connected, get_change_signal()));
   }
   const auto is_probing = [](const Connection& connection) {
@@ -148,11 +187,28 @@ Task<Result<void>> ExclusiveSession::check_peer_connected() {
   while (!*is_connected && std::ranges::any_of(get_connections(), is_probing)) {
     co_await get_change_signal().wait();
   }
-  if (*is_connected) co_return {};
-  co_return make_error(ErrorCode::io_error,
-                       "write dropped: its connection is closed, and {} has opened volume '{}' "
-                       "through another gateway",
-                       client_name_, get_record().name);
+  co_return *is_connected;
+}
+
+void ExclusiveSession::observe_challenge(Revision challenge) {
+  if (std::exchange(observed_challenge_, challenge) == challenge || challenge == Revision::none ||
+      !state_.is_writing()) {
+    return;
+  }
+  for (Connection& connection : get_connections()) {
+    if (connection.gate.detect_closed_peer)
+      connection.gate_tasks.spawn(detect_closed_peer(connection.gate));
+  }
+}
+
+Task<void> ExclusiveSession::detect_closed_peer(const WriteGate& gate) {
+  ++detection_count_;
+  const ScopeExit end_detection([&] {
+    --detection_count_;
+    get_context().reports.record_change();
+    get_change_signal().notify_all();
+  });
+  co_await gate.detect_closed_peer();
 }
 
 Task<Result<void>> ExclusiveSession::end_generation(Generation generation) {
@@ -215,8 +271,9 @@ void ExclusiveSession::add_connection(Connection& connection) {
 
 void ExclusiveSession::remove_connection(Connection& connection, bool is_clean) {
   VolumeSession::remove_connection(connection, is_clean);
-  is_interrupted_ |= !is_clean;
+  is_interrupted_ |= !is_clean && (connection.has_written || !has_connections());
   if (has_connections()) return;
+  claim_renewal_.cancel_all();
   is_releasing_ = !is_interrupted_ && state_.needs_release(get_record());
   state_.close_session();
   closing_.spawn(complete_session());
@@ -243,11 +300,13 @@ SessionReport ExclusiveSession::make_report() const {
   SessionReport report = VolumeSession::make_report();
   report.token = state_.get_token().id;
   report.write_generation = state_.get_write_generation();
+  if (detection_count_ > 0) report.challenge = Revision::none;
   return report;
 }
 
 void ExclusiveSession::observe_record(const VolumeRecord& record) {
   state_.observe_record(record);
+  observe_challenge(record.sessions.challenge);
   layers_.observe_record(state_.get_activation_id());
   writer_.forget_settled_writes();
   if (!get_connection_status()) get_change_signal().notify_all();

@@ -21,10 +21,10 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
 
   bool accepts_connections() const override;
   void add_connection(Connection& connection) override;
-  /// The last connection starts to release the volume, unless one was not closed cleanly since the
-  /// latest write.
+  /// The last connection starts to release the volume, unless `is_interrupted_` is set.
   void remove_connection(Connection& connection, bool is_clean) override;
   Result<void> get_connection_status() const override;
+  bool can_write() const override { return !state_.has_ended() && VolumeSession::can_write(); }
   bool is_closing() const override { return !closing_.is_empty(); }
   bool is_releasing() const override { return is_releasing_; }
 
@@ -42,6 +42,7 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   }
   Task<Result<void>> fence_failed_writes() override;
 
+  SessionToken get_token() const override { return state_.get_token(); }
   SessionReport make_report() const override;
   void observe_record(const VolumeRecord& record) override;
 
@@ -58,10 +59,21 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   /// an unreachable owner.
   Task<Result<std::string>> run_refused_claim(TimePoint deadline);
 
+  /// Claims at the reconnection of a writer, so that its next write needs no controller.
+  Task<void> renew_claim();
+
   Task<Result<void>> request_activation(TimePoint deadline);
-  Task<Result<SessionResponse>> request_claim(TimePoint deadline);
-  /// Fails if the peer has closed all connections, and has activated another session since.
-  Task<Result<void>> check_peer_connected();
+  Task<Result<void>> request_claim(TimePoint deadline);
+  /// Disconnects the session, or fails, if its activation could supersede a later connection or
+  /// session of a peer that has closed this one.
+  Task<Result<void>> check_reactivation();
+  /// True if a connection was open after the call. `is_open_by_default` stands for a connection
+  /// without a probe.
+  Task<bool> probe_connections(bool is_open_by_default);
+  /// Delays the echo of a new challenge until the connections have looked for their end.
+  void observe_challenge(Revision challenge);
+  Task<void> detect_closed_peer(const WriteGate& gate);
+  WriterProcess get_writer_process() const;
   Task<void> complete_session();
   SessionHeader make_header(Uuid activation_id) const;
   template <typename Request>
@@ -74,9 +86,14 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   Semaphore request_lock_{1};
   /// Every read quorum knows this generation.
   Generation propagated_generation_ = Generation::none;
-  /// A connection has ended without a clean close, and none has written since.
+  /// A connection that has written, or the last one, has ended without a clean close, and none has
+  /// written since.
   bool is_interrupted_ = false;
   bool is_releasing_ = false;
+  Revision observed_challenge_ = Revision::none;
+  /// Of the running calls of `detect_closed_peer`.
+  size_t detection_count_ = 0;
+  TaskScope claim_renewal_;
   TaskScope closing_;
 };
 

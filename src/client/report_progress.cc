@@ -2,12 +2,13 @@
 
 #include <ranges>
 
-#include "protocol/ownership_messages.h"
-
 namespace evac {
 namespace {
 
 constexpr Duration kReportTimeout = 250ms;
+/// OpenSSL's text for the alert of the peer. An expired certificate has another, and can be
+/// renewed.
+constexpr std::string_view kRevocationAlert = "alert certificate revoked";
 
 }  // namespace
 
@@ -21,11 +22,25 @@ Task<void> ReportProgress::wait_for_change(uint64_t change_count, TimePoint dead
 }
 
 void ReportProgress::record_report(size_t controller_index, uint64_t change_count,
-                                   std::optional<TimePoint> send_time) {
-  reports_[controller_index] = {
-      change_count, send_time ? *send_time + kReportLifetime : TimePoint::min(),
-      controllers_.get_connections()[controller_index]->get_failure_count()};
+                                   TimePoint send_time,
+                                   const Result<ReportSessionsRequest::Response>& response) {
+  Report& report = reports_[controller_index];
+  report = {change_count, response ? send_time + kReportLifetime : TimePoint::min(),
+            controllers_.get_connections()[controller_index]->get_failure_count(),
+            response ? response->is_upgraded : report.is_upgraded,
+            !response && response.error().message.contains(kRevocationAlert)};
+  if (response && !response->is_stale) {
+    response_expiry_time_ = std::max(response_expiry_time_, report.expiry_time);
+  }
   reported_.notify_all();
+}
+
+bool ReportProgress::are_controllers_upgraded() const {
+  return std::ranges::all_of(reports_, &Report::is_upgraded);
+}
+
+bool ReportProgress::is_certificate_revoked() const {
+  return std::ranges::all_of(reports_, &Report::is_certificate_revoked);
 }
 
 bool ReportProgress::are_reports_current() const {

@@ -53,7 +53,8 @@ ReadView SessionStateMachine::make_read_view(const VolumeRecord& volume,
                                              std::optional<Version> unacknowledged_version) const {
   EVAC_CHECK(state_ != State::opening);
   // An eligible token can write through a later connection, and keeps what this one has read.
-  if (has_ended() && !is_eligible(volume, token_)) {
+  // A controller of release 0.4 regards a refused one as eligible.
+  if (has_ended() && !is_eligible(volume, token_) && !is_refused_token(volume, token_)) {
     return ReadView::make_for_reader(volume.generation, volume.settled_generation);
   }
   if (unacknowledged_version && (state_ == State::active || state_ == State::writing)) {
@@ -67,17 +68,14 @@ ReadView SessionStateMachine::make_read_view(const VolumeRecord& volume,
   return view;
 }
 
-bool SessionStateMachine::start_activation() {
-  EVAC_CHECK(state_ == State::opening || state_ == State::inactive);
-  if (state_ == State::opening || scope_ == TokenScope::local) return true;
-  disconnect_session("another connection has opened the volume");
-  return false;
+bool SessionStateMachine::can_activate(const VolumeRecord& volume) const {
+  return state_ == State::opening || scope_ == TokenScope::local ||
+         is_latest_connection(volume, {token_.id, first_activation_id_});
 }
 
 void SessionStateMachine::complete_activation(Uuid activation_id, const SessionResponse& response) {
   if (has_ended()) return;
-  EVAC_CHECK(state_ == State::opening ||
-             (state_ == State::inactive && scope_ == TokenScope::local));
+  EVAC_CHECK(state_ == State::opening || state_ == State::inactive);
   const SessionOutcome outcome = response.decision.outcome;
   if (outcome == SessionOutcome::superseded) return;
   const bool is_standby = outcome == SessionOutcome::standby && state_ == State::opening;
@@ -85,6 +83,7 @@ void SessionStateMachine::complete_activation(Uuid activation_id, const SessionR
     return refuse_session(response.decision.refusal);
   }
   if (token_.limit == Generation::none) token_.limit = response.volume.sessions.last_claim;
+  if (state_ == State::opening) first_activation_id_ = activation_id;
   activation_id_ = activation_id;
   activation_generation_ = generation_ = response.volume.generation;
   standby_generation_ = response.volume.sessions.contender_generation;
@@ -101,7 +100,7 @@ void SessionStateMachine::abandon_activation(const VolumeRecord& volume) {
 }
 
 void SessionStateMachine::start_claim() {
-  EVAC_CHECK(state_ == State::standby || state_ == State::active);
+  EVAC_CHECK(state_ == State::opening || state_ == State::standby || state_ == State::active);
   has_requested_claim_ = true;
 }
 
@@ -133,8 +132,8 @@ void SessionStateMachine::observe_record(const VolumeRecord& volume) {
   }
   if (!is_eligible(volume, token_)) return refuse_session(describe_ineligible_token(volume));
   const std::optional<Activation>& activation = volume.sessions.activation;
-  if (scope_ == TokenScope::exported && activation && activation->token == token_.id &&
-      activation->client == client_name_) {
+  if (activation && activation->token == token_.id && activation->client == client_name_ &&
+      !can_activate(volume)) {
     return disconnect_session(
         "a later connection has the same export name; if this repeats, two programs use one set "
         "of printed options");

@@ -32,7 +32,7 @@ class SessionStateMachine {
     /// Only this process uses the token, so the session activates again whenever it has to.
     local,
     /// The token is in an export name. Its peer can have a later connection elsewhere, which this
-    /// one must never supersede, so only the open activates.
+    /// one must never supersede, so it activates again only while the record excludes that.
     exported,
   };
 
@@ -68,11 +68,18 @@ class SessionStateMachine {
   ReadView make_read_view(const VolumeRecord& volume,
                           std::optional<Version> unacknowledged_version) const;
 
-  /// Returns whether the session may send an activation, and otherwise disconnects it.
-  bool start_activation();
+  /// Returns ActivateSessionRequest::first_activation_id for the next activation.
+  Uuid get_first_activation_id() const {
+    return scope_ == TokenScope::exported ? first_activation_id_ : Uuid();
+  }
+  /// False if the peer can have a later connection according to `volume`.
+  bool can_activate(const VolumeRecord& volume) const;
+  /// Ends the connection of an exported token, whose peer then reconnects if it is still there.
+  void disconnect_peer() { disconnect_session("another connection has opened the volume"); }
   void complete_activation(Uuid activation_id, const SessionResponse& response);
   /// Completes an open that no controller has answered. The session only reads `volume`.
   void abandon_activation(const VolumeRecord& volume);
+  /// Also precedes the activation with which an unreleased writer reconnects.
   void start_claim();
   void complete_claim(const SessionResponse& response);
   /// `volume` is at least as new as every response so far.
@@ -97,6 +104,7 @@ class SessionStateMachine {
   SessionToken token_;
   TokenScope scope_;
   std::string client_name_;
+  Uuid first_activation_id_;
   Uuid activation_id_;
   /// No other session can have written under the generations from the first to the second.
   Generation activation_generation_ = Generation::none;

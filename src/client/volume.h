@@ -35,6 +35,9 @@ struct WriteGate {
   /// Only then does its session supersede a later session of the same client, and only then is a
   /// request to a shared volume sent, after the reservation of its versions.
   std::function<Task<bool>()> probe_peer;
+  /// Optional. Makes the end of the connection visible if unread requests can hide it. Completes
+  /// soon, unless the connection has ended.
+  std::function<Task<void>()> detect_closed_peer;
 };
 
 /// An open volume, used on the thread of its VolumeClient. Any number of requests may be in

@@ -254,8 +254,7 @@ struct VolumeClient::State {
           apply_record(id, response->volumes[index], response->revision);
         }
       }
-      context.reports.record_report(controller_index, change_count,
-                                    response ? std::optional(send_time) : std::nullopt);
+      context.reports.record_report(controller_index, change_count, send_time, response);
       co_await sleep_for(kMinimumReportInterval);
       if (encode_value(list_sessions(first_cached).first) == encode_value(sessions)) {
         co_await context.reports.wait_for_change(change_count, send_time + kSessionReportInterval);

@@ -57,23 +57,40 @@ class OwnershipMachine {
   OwnershipDecision operator()(const ActivateEvent& event) {
     const SessionIdentity& session = event.session;
     if (is_activated(session)) return {};
-    if (!may_write_contents(volume_, session.token.id)) return make_refusal(session);
-    if (!event.is_new_token && !has_eligible_token(session)) return make_refusal(session);
-    const bool is_successor =
-        !session.token.predecessors.empty() && !is_last_writer(state_, session);
     const bool is_contended = has_other_writer(volume_, session);
-    if (is_fenced_session(session) || (is_contended && !event.may_end_writer)) {
-      // The session will cache blocks that the writer changes under its present claim.
-      if (is_contended && !event.is_new_token) raise_claim();
+    if (!may_write_contents(volume_, session.token.id) ||
+        (!event.is_new_token && !has_eligible_token(session)) || is_fenced_session(session) ||
+        (is_contended && !event.may_end_writer)) {
+      if (event.is_new_token) return make_refusal(session);
+      // The session will cache blocks that the writer changes under its present claim, and a
+      // controller of release 0.4 ignores `refused_tokens`.
+      if (is_contended && !event.are_controllers_upgraded && has_valid_history(session))
+        raise_claim();
+      record_refusal(session);
       return make_refusal(session);
     }
+    const bool is_successor =
+        !session.token.predecessors.empty() && !is_last_writer(state_, session);
     if (is_successor && !is_contended) {
       supersede_standbys();
       record_standby(session);
       return {SessionOutcome::standby};
     }
+    const bool is_reactivation = event.first_activation_id != Uuid();
+    const TokenActivation connection{
+        session.token.id, is_reactivation ? event.first_activation_id : session.activation_id};
+    if (is_reactivation && !is_latest_connection(volume_, connection))
+      return {SessionOutcome::superseded};
     if (event.observed_generation != volume_.generation) return {SessionOutcome::superseded};
+    const bool had_writer = state_.writer.has_value();
     start_activation(session);
+    if (!event.is_new_token && event.are_controllers_upgraded) record_connection(connection);
+    if (event.writer && volume_.has_owner() && is_last_writer(state_, session)) {
+      state_.writer = event.writer;
+      state_.challenge = Revision::none;
+      // Otherwise no eligible token has read since the writer's previous claim.
+      if (!had_writer) raise_claim();
+    }
     // A token that the gateway has just made, as for nbdinfo, belongs to no guest.
     if (!event.is_new_token && session.token.id != state_.last_writer) record_contender(session);
     return {};
@@ -82,9 +99,11 @@ class OwnershipMachine {
   OwnershipDecision operator()(const ClaimEvent& event) {
     const SessionIdentity& session = event.session;
     const bool is_succession = event.is_standby && !is_last_writer(state_, session);
-    if (!may_own(session, is_succession)) return make_refusal(session);
+    if (!may_own(session, is_succession) || (is_succession && has_other_writer(volume_, session))) {
+      if (event.is_persistent_token) record_refusal(session);
+      return make_refusal(session);
+    }
     if (is_succession) {
-      if (has_other_writer(volume_, session)) return make_refusal(session);
       // The destination can have reconnected, or another guest can have replaced it.
       if (event.standby_generation < state_.contender_generation)
         return {SessionOutcome::superseded};
@@ -100,6 +119,9 @@ class OwnershipMachine {
     state_.challenge = Revision::none;
     raise_claim();
     erase_standbys(session.token.id);
+    std::erase_if(state_.token_activations, [&](const TokenActivation& activation) {
+      return activation.token != session.token.id;
+    });
     return {};
   }
 
@@ -117,6 +139,12 @@ class OwnershipMachine {
     return {};
   }
 
+  OwnershipDecision operator()(const ProcessDisconnectionEvent& event) {
+    if (state_.writer && state_.writer->instance == event.instance)
+      state_.writer->is_polled = false;
+    return {};
+  }
+
   OwnershipDecision operator()(const ReleaseEvent& event) {
     std::erase_if(state_.standbys, [&](const Standby& standby) {
       return standby.activation_id == event.session.activation_id &&
@@ -127,6 +155,7 @@ class OwnershipMachine {
       if (state_.writer) raise_generation(event.has_unknown_write);
       state_.writer.reset();
       state_.activation.reset();
+      erase_connection(event.session.token.id);
     }
     if (state_.last_writer == event.session.token.id &&
         state_.last_writer_activation == event.session.activation_id) {
@@ -175,8 +204,12 @@ class OwnershipMachine {
            state_.activation->token == session.token.id;
   }
 
-  bool has_eligible_token(const SessionIdentity& session) const {
+  bool has_valid_history(const SessionIdentity& session) const {
     return is_owner_session(state_, session) || has_unchanged_history(state_, session.token);
+  }
+
+  bool has_eligible_token(const SessionIdentity& session) const {
+    return has_valid_history(session) && !is_refused_token(volume_, session.token);
   }
 
   /// A transfer that began after the fence of its host is not the writer that was fenced.
@@ -206,6 +239,29 @@ class OwnershipMachine {
     state_.last_claim = get_successor(state_.last_claim);
     state_.outdated_limit = Generation::none;
     state_.owner_tokens.clear();
+    state_.refused_tokens.clear();
+  }
+
+  /// Makes the token of `session` ineligible, and no other unless the list is full.
+  void record_refusal(const SessionIdentity& session) {
+    std::vector<TokenId>& tokens = state_.refused_tokens;
+    if (!has_valid_history(session) || session.token.id == state_.last_writer ||
+        std::ranges::count(tokens, session.token.id) > 0) {
+      return;
+    }
+    if (tokens.size() >= kMaximumRefusedTokenCount) raise_claim();
+    tokens.push_back(session.token.id);
+  }
+
+  void erase_connection(TokenId token) {
+    std::erase_if(state_.token_activations,
+                  [&](const TokenActivation& activation) { return activation.token == token; });
+  }
+
+  void record_connection(const TokenActivation& connection) {
+    std::vector<TokenActivation>& activations = state_.token_activations;
+    if (activations.size() >= kMaximumTokenActivationCount) activations.erase(activations.begin());
+    activations.push_back(connection);
   }
 
   void supersede_standbys() {
@@ -260,6 +316,7 @@ class OwnershipMachine {
   void start_activation(const SessionIdentity& session) {
     end_activation(state_.writer.has_value());
     state_.activation = {session.activation_id, session.token.id, session.client};
+    erase_connection(session.token.id);
     if (!is_last_writer(state_, session)) return;
     // The writer of a migrated record has not crashed, so `owner_tokens` have read beside it.
     if (state_.last_writer_activation == Uuid()) state_.owner_tokens.clear();
@@ -273,6 +330,7 @@ class OwnershipMachine {
     state_.last_writer_activation = {};
     state_.challenge = Revision::none;
     state_.standbys.clear();
+    state_.token_activations.clear();
     raise_claim();
   }
 
@@ -290,6 +348,14 @@ SessionPhase get_session_phase(const VolumeRecord& volume) {
 
 bool has_activation(const VolumeRecord& volume, Uuid activation_id) {
   return volume.sessions.activation && volume.sessions.activation->id == activation_id;
+}
+
+bool is_latest_connection(const VolumeRecord& volume, const TokenActivation& activation) {
+  return std::ranges::count(volume.sessions.token_activations, activation) > 0;
+}
+
+bool is_unreleased_writer(const VolumeRecord& volume, TokenId token) {
+  return volume.has_owner() && volume.sessions.last_writer == token;
 }
 
 std::optional<Uuid> find_pending_deletion(const VolumeRecord& volume) {
@@ -337,8 +403,9 @@ std::string describe_refusal(const VolumeRecord& volume, const std::string& clie
     return fmt::format("write refused: volume '{}' is owned by {}", volume.name, volume.owner);
   }
   return fmt::format(
-      "write refused: volume '{}'{} was fenced or has had another writer since this session began; "
-      "reconnect to write, with newly printed options or a new attachment",
+      "write refused: volume '{}'{} has refused this session, or was fenced or has had another "
+      "writer since this session began; reconnect to write, with newly printed options or a new "
+      "attachment",
       volume.name, owner);
 }
 
@@ -355,9 +422,17 @@ SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken
   return token;
 }
 
+bool is_refused_token(const VolumeRecord& volume, const SessionToken& token) {
+  return token.id != volume.sessions.last_writer &&
+         std::ranges::any_of(volume.sessions.refused_tokens, [&](TokenId id) {
+           return id == token.id || has_predecessor(token, id);
+         });
+}
+
 bool is_eligible(const VolumeRecord& volume, const SessionToken& token) {
-  return is_owner_token(volume.sessions, token.id, token.limit) ||
-         has_unchanged_history(volume.sessions, token);
+  return (is_owner_token(volume.sessions, token.id, token.limit) ||
+          has_unchanged_history(volume.sessions, token)) &&
+         !is_refused_token(volume, token);
 }
 
 bool has_other_writer(const VolumeRecord& volume, const SessionIdentity& session) {

@@ -19,6 +19,10 @@ enum class SessionPhase : uint8_t {
 SessionPhase get_session_phase(const VolumeRecord& volume);
 /// True if the session of `activation_id` may adopt the generation of `volume`.
 bool has_activation(const VolumeRecord& volume, Uuid activation_id);
+/// True if no other connection of its token has activated since `activation`.
+bool is_latest_connection(const VolumeRecord& volume, const TokenActivation& activation);
+/// True if `token` has written last, and has not released `volume`.
+bool is_unreleased_writer(const VolumeRecord& volume, TokenId token);
 bool is_fenced_client(const VolumeRecord& volume, const std::string& client);
 /// Fails if `volume` has an owner or an eligible standby, with a message that ends with `remedy`.
 Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy);
@@ -29,9 +33,11 @@ std::string describe_refusal(const VolumeRecord& volume, const std::string& clie
 SessionToken make_session_token(const VolumeRecord& volume);
 /// Returns the token for the destination of one live migration from `source`.
 SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken& source);
-/// True if no other session has claimed `volume`, and no eviction has occurred, since `token`
-/// began. Once false, it stays false. Also applies to shared volumes. For the latest owner's
-/// tokens, the state machine compares the client's name in addition.
+/// True if `token` or one of its predecessors was refused, and `last_claim` has not risen since.
+bool is_refused_token(const VolumeRecord& volume, const SessionToken& token);
+/// True if no other session has claimed `volume`, no eviction has occurred, and `token` was not
+/// refused, since `token` began. Once false, it stays false. Also applies to shared volumes. For
+/// the latest owner's tokens, the state machine compares the client's name in addition.
 bool is_eligible(const VolumeRecord& volume, const SessionToken& token);
 
 /// The sender of an event.
@@ -51,6 +57,9 @@ struct ActivateEvent {
   bool is_new_token = false;
   /// The controller's policy permits ending the writer of another token.
   bool may_end_writer = false;
+  std::optional<WriterProcess> writer;
+  Uuid first_activation_id;
+  bool are_controllers_upgraded = false;
 };
 
 /// See ClaimVolumeRequest.
@@ -59,6 +68,7 @@ struct ClaimEvent {
   WriterProcess writer;
   bool is_standby = false;
   Generation standby_generation = Generation::none;
+  bool is_persistent_token = false;
 };
 
 /// See RaiseBarrierRequest.
@@ -96,9 +106,14 @@ struct RebuildEvent {};
 /// and claims again before its next write.
 struct SnapshotBarrierEvent {};
 
+/// A controller has seen the connection of the polled process `instance` end.
+struct ProcessDisconnectionEvent {
+  Uuid instance;
+};
+
 using OwnershipEvent =
     std::variant<ActivateEvent, ClaimEvent, BarrierEvent, ReleaseEvent, EvictEvent, DeletionEvent,
-                 SharedOpenEvent, RebuildEvent, SnapshotBarrierEvent>;
+                 SharedOpenEvent, RebuildEvent, SnapshotBarrierEvent, ProcessDisconnectionEvent>;
 
 /// The numeric values are part of the wire format.
 enum class SessionOutcome : uint8_t {

@@ -19,6 +19,8 @@ inline constexpr TokenId kMigratedWriterToken{UINT64_MAX};
 inline constexpr size_t kMaximumPredecessorCount = 2;
 inline constexpr size_t kMaximumOwnerTokenCount = 8;
 inline constexpr size_t kMaximumStandbyCount = 8;
+inline constexpr size_t kMaximumRefusedTokenCount = 32;
+inline constexpr size_t kMaximumTokenActivationCount = 16;
 
 /// Identifies a session, which is one cache of a volume's blocks, across its connections.
 struct SessionToken {
@@ -44,6 +46,16 @@ struct Activation {
   std::string client;
 };
 
+/// The activation with which the latest connection of a token has begun.
+struct TokenActivation {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  bool operator==(const TokenActivation&) const = default;
+
+  TokenId token = TokenId::none;
+  Uuid id;
+};
+
 /// The open of the destination of a live migration, which has not claimed the volume.
 struct Standby {
   static constexpr size_t kPositionalFieldCount = 3;
@@ -62,6 +74,9 @@ struct WriterProcess {
   /// Every report of `instance` with a higher sequence number lists the session while it has a
   /// connection.
   uint64_t report_sequence_number = 0;
+  /// The process reports only within its application's calls, and no controller has seen its
+  /// connection end. Its silence is then no evidence of a failure.
+  bool is_polled = false;
 };
 
 /// Only apply_ownership_event changes it.
@@ -70,7 +85,7 @@ struct SessionState {
 
   /// The only activation that can claim or write.
   std::optional<Activation> activation;
-  /// Present once `activation` has claimed the volume.
+  /// Present once `activation` has claimed the volume, or has inherited the claim of its token.
   std::optional<WriterProcess> writer;
   /// The token and the client of the latest claim. An eviction clears them.
   TokenId last_writer = TokenId::none;
@@ -99,6 +114,11 @@ struct SessionState {
   /// The latest one of each token, until its claim or release; oldest first. Its guest can be
   /// running while the token is eligible, also after the source has released the volume.
   std::vector<Standby> standbys;
+  /// The tokens that were refused since `last_claim` rose. They and their successors are
+  /// ineligible.
+  std::vector<TokenId> refused_tokens;
+  /// Oldest first. Only these connections of exported tokens can activate again.
+  std::vector<TokenActivation> token_activations;
   UnknownFields unknown_fields;
 };
 

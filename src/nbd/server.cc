@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 
 #include "base/log.h"
+#include "nbd/local_client.h"
 #include "nbd/negotiation.h"
 #include "net/tcp.h"
 #include "protocol/access.h"
@@ -41,7 +42,7 @@ struct Connection {
   /// The transport beneath the stream that `negotiation` owns.
   TcpStream& socket;
   /// Kept, because a failed TLS handshake destroys `socket`.
-  std::string host = socket.get_peer_host();
+  std::string host = resolve_client_host(socket);
   Negotiation negotiation;
   TimePoint negotiation_deadline;
   bool is_greeted = false;

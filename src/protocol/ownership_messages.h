@@ -68,7 +68,7 @@ struct SessionResponse {
 /// - standby: only earlier standbys are ended. The first write sends a claim with `is_standby`.
 /// - superseded: `observed_generation` is outdated. While its connection is still being opened, or
 ///   if its token is in no export name, the sender repeats the request with the new generation.
-/// - refused: the connection only reads.
+/// - refused: the connection only reads, and the token becomes ineligible.
 ///
 /// After standby and refused too, reads carry the returned generation and return only decided
 /// versions, because the token can activate later with its cache.
@@ -83,13 +83,21 @@ struct ActivateSessionRequest {
   /// The token was made for this open, and its `limit` is ignored. If the request is granted, the
   /// limit is the returned `sessions.last_claim`. If it is refused, the token never activates.
   bool is_new_token = false;
+  /// Set at the reconnection of an unreleased writer, which then remains the writer. Its writes
+  /// still need a claim. See ClaimVolumeRequest::writer.
+  std::optional<WriterProcess> writer;
+  /// Set if the connection of an exported token activates again. The outcome is superseded unless
+  /// the record lists it in `token_activations`.
+  Uuid first_activation_id;
+  /// Every controller has responded to the sender's reports with `is_upgraded`.
+  bool are_controllers_upgraded = false;
 };
 
 /// Precedes the first write of an activation, and takes the ownership. It returns once no former
 /// writer can get an acknowledgement.
 ///
 /// - granted: the session writes under the returned generation, which a barrier can have raised.
-/// - superseded: the session activates again, or closes the connection of an export name's token.
+/// - superseded: the session activates again, or closes a connection that can have a successor.
 /// - refused: the write fails with ErrorCode::fenced.
 ///
 /// A connection whose activation was refused sends it too, and fails the write whatever the
@@ -107,6 +115,8 @@ struct ClaimVolumeRequest {
   bool is_standby = false;
   /// The `contender_generation` that the open of a standby has returned.
   Generation standby_generation = Generation::none;
+  /// The token can have later connections, so a refusal must make it ineligible.
+  bool is_persistent_token = false;
 };
 
 /// Ends `generation`, in which a write has an unknown outcome, and keeps the activation and its
@@ -174,6 +184,11 @@ struct ReportSessionsRequest {
     /// All revoked serial numbers, unless they have `revocation_digest`.
     std::vector<std::string> revoked_serials;
     std::string controller_name;
+    /// False from a controller of release 0.4, which ignores `refused_tokens` and
+    /// `token_activations`.
+    bool is_upgraded = false;
+    /// The controller has lost etcd, so `volumes` can lack a fence.
+    bool is_stale = false;
   };
 
   Uuid instance;

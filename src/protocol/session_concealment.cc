@@ -40,6 +40,8 @@ VolumeRecord conceal_sessions(VolumeRecord volume, const std::optional<PeerIdent
     conceal(standby.token.id);
     std::ranges::for_each(standby.token.predecessors, conceal);
   }
+  // Only gateways need them.
+  state.token_activations.clear();
   // No restricted role runs a transfer.
   if (volume.transfer) conceal(volume.transfer->token);
   return volume;

@@ -129,12 +129,45 @@ def test_detach_refuses_an_open_device(host):
 
 def test_interrupted_detach_keeps_the_device(host):
     _, guest = host
-    guest.run(f"exec 7<>{LINK}")
-    # The command first sleeps while it waits for the last close.
-    guest.run("evac volume detach scans 7>&- & "
-              "while [ -e /proc/$!/exe ] && ! grep -q nanosleep /proc/$!/stack; do :; done; "
-              "kill $!; ! wait $!")
-    guest.run(f"exec 7>&- && {WRITE} && evac volume detach scans")
+    for signal_name in ("TERM", "KILL"):
+        guest.run(f"exec 7<>{LINK}")
+        # The command first sleeps while it waits for the last close.
+        guest.run("evac volume detach scans 7>&- & "
+                  "while [ -e /proc/$!/exe ] && ! grep -q nanosleep /proc/$!/stack; do :; done; "
+                  f"kill -{signal_name} $!; ! wait $!")
+        guest.run("while grep -qas 'volume.detac[h]' /proc/[0-9]*/cmdline; do sleep 0.1; done")
+        guest.run(f"exec 7>&- && {WRITE}")
+    guest.run("evac volume detach scans")
+
+
+def test_own_and_the_fence_file_follow_the_ownership(host):
+    cluster, guest = host
+
+    def wait_for_fence_file():
+        guest.run("until [ -e /run/evacstore/scans.fenced ]; do sleep 0.1; done")
+
+    def attach_as_owner():
+        guest.run("evac volume detach scans --force; evac volume attach scans --own && "
+                  "until [ -e /run/evacstore/scans.confirmed ]; do sleep 0.1; done && "
+                  "[ ! -e /run/evacstore/scans.fenced ]")
+
+    assert "does not own" in guest.run("evac volume attach scans --own", expected_status=1)
+    guest.run(f"{WRITE} && evac volume attach scans --own")
+    owner = get_owner(cluster)
+    cluster.run("volume", "fence", "scans")
+    guest.run("evac volume detach scans --force && evac volume attach scans")
+    wait_for_fence_file()
+    cluster.run("volume", "unfence", "scans", owner)
+    attach_as_owner()
+    cluster.run("volume", "delete", "scans", "--force")
+    wait_for_fence_file()
+
+    cluster.create_volume("scans", "16MiB")
+    cluster.run("certificates", "issue", "client", "target", "--volume", "scans")
+    guest.run(f"export EVAC_CLUSTER={cluster.directory}/certificates/target")
+    attach_as_owner()
+    cluster.run("certificates", "revoke", "target")
+    wait_for_fence_file()
 
 
 def test_commands_after_the_end_of_the_processes(host):

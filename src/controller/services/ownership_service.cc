@@ -77,13 +77,30 @@ Task<void> OwnershipService::count_serving_time() {
     if (!is_serving) continue;
     const TimePoint now = get_now();
     // A pause of this process hardly counts.
-    sessions_.advance_time(controller_.get_map(),
-                           std::min(now - start_time, 2 * kServingTickInterval));
+    const auto disconnected_writers = sessions_.advance_time(
+        controller_.get_map(), std::min(now - start_time, 2 * kServingTickInterval));
+    for (const auto& [id, instance] : disconnected_writers) {
+      fence_updates_.spawn(record_disconnection(id, instance));
+    }
     // That has renewed the reports of polled clients.
     for (const VolumeId id : auto(challenged_volumes_)) {
       const VolumeRecord* volume = controller_.get_map().find_volume(id);
       if (volume != nullptr) challenger_.answer_challenge(*volume, now);
     }
+  }
+}
+
+Task<void> OwnershipService::record_disconnection(VolumeId id, Uuid instance) {
+  const auto apply_event = [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+    apply_ownership_event(volume, ProcessDisconnectionEvent{instance},
+                          controller_.get_map().get_revision());
+    return {};
+  };
+  while (true) {
+    const Result<Revision> result =
+        co_await update_volume(controller_.volume_committer, id, apply_event);
+    if (result || !is_transient(result.error().code)) co_return;
+    co_await sleep_for(kServingTickInterval);
   }
 }
 
@@ -180,8 +197,13 @@ Task<Result<SessionResponse>> OwnershipService::activate_session(
         const bool is_disconnected =
             volume.sessions.writer &&
             sessions_.get_writer_presence(volume) == WriterPresence::disconnected;
-        return ActivateEvent{std::move(session), request.observed_generation, request.is_new_token,
-                             has_expired || is_disconnected};
+        return ActivateEvent{std::move(session),
+                             request.observed_generation,
+                             request.is_new_token,
+                             has_expired || is_disconnected,
+                             request.writer,
+                             request.first_activation_id,
+                             request.are_controllers_upgraded};
       });
 }
 
@@ -208,7 +230,7 @@ Task<Result<SessionResponse>> OwnershipService::claim_volume(const ClaimVolumeRe
       request.header, *peer, [&](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
         client = session.client;
         return ClaimEvent{std::move(session), request.writer, request.is_standby,
-                          request.standby_generation};
+                          request.standby_generation, request.is_persistent_token};
       }));
   const VolumeRecord& volume = response.volume;
   if (response.decision.outcome == SessionOutcome::granted) {
@@ -283,7 +305,9 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   EVAC_CO_TRY(sessions_.record_report(state, peer, request));
   ReportSessionsRequest::Response response{.revision = state.get_revision(),
                                            .sender_host = names_.resolve_sender_host(*peer),
-                                           .controller_name = names_.get_controller_name()};
+                                           .controller_name = names_.get_controller_name(),
+                                           .is_upgraded = true,
+                                           .is_stale = !controller_.cache.is_fresh()};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     std::optional<VolumeRecord>& record = response.volumes.emplace_back();
@@ -297,6 +321,12 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
 }
 
 bool OwnershipService::has_owner_timed_out(VolumeId id) const {
+  const VolumeRecord* volume = controller_.get_map().find_volume(id);
+  // An idle polled process does not reconnect after a restart of the controllers.
+  if (volume != nullptr && volume->sessions.writer && volume->sessions.writer->is_polled &&
+      sessions_.get_writer_presence(*volume) != WriterPresence::disconnected) {
+    return false;
+  }
   return sessions_.get_owner_absence(id) > timeouts_.owner_timeout;
 }
 

@@ -47,6 +47,7 @@ class OwnershipService {
   Task<Result<void>> propagate_claim(const VolumeRecord& volume, Revision revision,
                                      const RpcPeer& peer);
   Task<void> record_confirmed_fence(VolumeId id, Uuid activation_id);
+  Task<void> record_disconnection(VolumeId id, Uuid instance);
   bool has_owner_timed_out(VolumeId id) const;
   /// Evicts the owner of `observed`, unless any controller receives its report.
   Task<Result<void>> displace_owner(const VolumeRecord& observed, const std::string& client);

@@ -22,16 +22,27 @@ bool SessionTable::is_renewed_by_connection(const Report& report) {
   return report.is_polled && peer && peer->is_connected;
 }
 
-void SessionTable::advance_time(const MapState& state, Duration elapsed) {
+std::vector<std::pair<VolumeId, Uuid>> SessionTable::advance_time(const MapState& state,
+                                                                  Duration elapsed) {
   time_ += elapsed;
+  const auto is_outdated = [&](const Report& report) {
+    return time_ - report.time > kReportLifetime;
+  };
+  std::vector<std::pair<VolumeId, Uuid>> disconnected_writers;
   for (auto& [key, report] : reports_) {
     if (is_renewed_by_connection(report)) renew_report(state, report);
+    if (!report.is_polled || !is_outdated(report)) continue;
+    for (const auto& [session, connection] : report.sessions) {
+      const VolumeRecord* volume = state.find_volume(session.volume);
+      if (volume != nullptr && find_writer_report(*volume) == &report)
+        disconnected_writers.emplace_back(volume->id, key.instance);
+    }
   }
-  std::erase_if(reports_,
-                [&](const auto& report) { return time_ - report.second.time > kReportLifetime; });
+  std::erase_if(reports_, [&](const auto& report) { return is_outdated(report.second); });
   reported_counts_.clear();
   for (const auto& [key, report] : reports_)
     reported_counts_[key.certificate] += report.get_count();
+  return disconnected_writers;
 }
 
 Result<void> SessionTable::record_report(const MapState& state, const RpcServer::Peer& peer,

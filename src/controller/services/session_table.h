@@ -23,8 +23,9 @@ class SessionTable {
  public:
   explicit SessionTable(const ClientNames& names) : names_(names) {}
 
-  /// Advances the clock, and forgets the reports that are outdated.
-  void advance_time(const MapState& state, Duration elapsed);
+  /// Advances the clock, and forgets the reports that are outdated. Returns the volumes whose
+  /// polled writer has sent one of those, each with that writer's instance.
+  std::vector<std::pair<VolumeId, Uuid>> advance_time(const MapState& state, Duration elapsed);
   /// Fails if the reports of a restricted certificate would exceed `kMaximumReportedCount`.
   Result<void> record_report(const MapState& state, const RpcServer::Peer& peer,
                              const ReportSessionsRequest& request);

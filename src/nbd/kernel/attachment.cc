@@ -86,12 +86,17 @@ Task<void> maintain_device(VolumeClient& client, VolumeHandle& volume, RequestTr
 }
 
 Task<void> report_fence(const VolumeSession& session, std::function<void()> on_fenced) {
-  while (is_eligible(session.get_record(), session.get_options().token)) {
-    co_await sleep_for(kFencePollInterval);
-  }
+  while (session.can_write()) co_await sleep_for(kFencePollInterval);
   log_message(LogLevel::warning, "the device can no longer write: volume={} owner='{}'",
               session.get_record().name, session.get_record().owner);
   on_fenced();
+}
+
+Task<void> report_confirmations(VolumeSession& session, std::function<void()> on_confirmed) {
+  while (true) {
+    if (co_await session.confirm_record() && session.can_write()) on_confirmed();
+    co_await sleep_for(kSessionReportInterval);
+  }
 }
 
 /// Also removes the links that a former device with the same path has left.
@@ -119,15 +124,26 @@ Task<Result<std::shared_ptr<Volume>>> open_device_volume(VolumeClient& client,
                          "cannot ensure; attach it with --read-only, or write through a gateway",
                          options.volume_name, kBlockSize);
   }
-  if (!identity) identity = make_device_identity(lookup.cluster, lookup.volume);
+  const bool is_new_device = !identity;
+  if (is_new_device) identity = make_device_identity(lookup.cluster, lookup.volume);
+  EVAC_CO_TRY(check_device_volume(format_backend(*identity), lookup));
+  if (options.takes_ownership && !is_new_device && !options.is_restart) {
+    EVAC_CO_TRY(check_device_owner(format_backend(*identity), lookup.volume));
+  }
+  // A refusal creates no device, so the map need not record the token of each attempt.
+  const bool needs_token = options.takes_ownership && is_new_device;
   // The attachment's lock admits one process for each device.
   const OpenOptions open_options{
       .is_read_only = options.is_read_only,
       .volume_uuid = compute_volume_uuid(lookup.cluster.id, lookup.volume),
-      .token = identity->get_token(),
+      .token = needs_token ? SessionToken() : identity->get_token(),
       .is_local_token = true};
-  EVAC_CO_TRY(check_device_volume(format_backend(*identity), lookup));
-  co_return co_await client.open_volume(options.volume_name, open_options);
+  const auto volume = EVAC_CO_TRY(co_await client.open_volume(options.volume_name, open_options));
+  if (needs_token) {
+    identity->binding.value().token =
+        dynamic_cast<VolumeHandle&>(*volume).get_session().get_token();
+  }
+  co_return volume;
 }
 
 Task<Result<void>> serve_device(VolumeClient& client, VolumeHandle& volume,
@@ -151,8 +167,10 @@ Task<Result<void>> serve_device(VolumeClient& client, VolumeHandle& volume,
   RequestTracker requests;
   TaskScope maintenance;
   maintenance.spawn(maintain_device(client, volume, requests, *index, backend, options.on_ready));
-  if (!volume.is_read_only())
+  if (!volume.is_read_only()) {
     maintenance.spawn(report_fence(volume.get_session(), options.on_fenced));
+    maintenance.spawn(report_confirmations(volume.get_session(), options.on_confirmed));
+  }
   co_return co_await serve_requests(stream, volume, {}, {.request_tracker = &requests});
 }
 
@@ -181,6 +199,14 @@ Result<void> check_device_volume(const std::string& backend,
   return make_error(ErrorCode::not_found,
                     "another volume is attached under the name '{0}'; run `evac volume detach {0}`",
                     lookup.volume.name);
+}
+
+Result<void> check_device_owner(const std::string& backend, const VolumeRecord& volume) {
+  if (is_unreleased_writer(volume, EVAC_TRY(parse_backend(backend)).get_token().id)) return {};
+  return make_error(ErrorCode::conflict,
+                    "volume '{0}' is already attached, but that device does not own it; run `evac "
+                    "volume detach {0}` before `attach --own`",
+                    volume.name);
 }
 
 Task<Result<void>> serve_attachment(Network& network, VolumeClientOptions client_options,

@@ -19,6 +19,8 @@ OpenVolumeRequest make_lookup_request(const std::string& volume_name);
 /// Returns ErrorCode::not_found unless the device with `backend` belongs to the volume of `lookup`.
 Result<void> check_device_volume(const std::string& backend,
                                  const OpenVolumeRequest::Response& lookup);
+/// Fails unless the device with `backend` has written `volume` last, and has not released it.
+Result<void> check_device_owner(const std::string& backend, const VolumeRecord& volume);
 
 struct AttachmentOptions {
   std::string volume_name;
@@ -27,10 +29,13 @@ struct AttachmentOptions {
   bool is_restart = false;
   /// Called once the device is served.
   std::function<void()> on_ready;
-  /// Called once the device can never write again, after a fence or another session's write.
+  /// Called once the device can never write again.
   std::function<void()> on_fenced;
-  /// Creates a device only after this host has become the volume's owner.
+  /// Creates a device only after this host has become the volume's owner, and resumes only one that
+  /// owns it.
   bool takes_ownership = false;
+  /// Called periodically while the cluster confirms that the device can write.
+  std::function<void()> on_confirmed;
 };
 
 /// Creates the device, or resumes the one of an earlier process, and serves its requests. Succeeds

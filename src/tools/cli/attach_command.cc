@@ -92,6 +92,7 @@ Result<void> serve_device(const ClientConfig& config, const AttachOptions& optio
   ::prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL);
   std::ofstream("/proc/self/oom_score_adj") << -1000;
   const fs::path fence_path = make_state_path(options.name, "fenced");
+  const fs::path confirmation_path = make_state_path(options.name, "confirmed");
   ::unlink(fence_path.c_str());
   EventLoop loop;
   ClusterNetwork network(config.security, config.controllers);
@@ -99,7 +100,7 @@ Result<void> serve_device(const ClientConfig& config, const AttachOptions& optio
       network, {config.controllers, GatewayOptions().client.io_timeout},
       {options.name, options.is_read_only, options.is_restart || has_inherited_lock,
        [&] { lock.mark_server_ready(); }, [&] { std::ofstream(fence_path).close(); },
-       options.takes_ownership}));
+       options.takes_ownership, [&] { std::ofstream(confirmation_path).close(); }}));
 }
 
 /// Restarts the serving process for as long as the device exists. It runs `program` by its path, so
@@ -178,7 +179,9 @@ Result<void> start_processes(const std::string& cluster_path, const AttachOption
 Result<void> check_existing_device(const AttachOptions& options,
                                    const OpenVolumeRequest::Response& lookup) {
   if (const std::optional<uint32_t> index = nbd::find_attached_device(options.name)) {
-    EVAC_TRY(nbd::check_device_volume(nbd::read_device_backend(*index), lookup));
+    const std::string backend = nbd::read_device_backend(*index);
+    EVAC_TRY(nbd::check_device_volume(backend, lookup));
+    if (options.takes_ownership) EVAC_TRY(nbd::check_device_owner(backend, lookup.volume));
     if (!options.is_read_only && !options.is_restart && nbd::is_device_read_only(*index)) {
       return make_error(ErrorCode::conflict,
                         "volume '{}' is already attached read-only as {}; detach it, or add "
@@ -196,12 +199,15 @@ Result<void> attach_volume(Invocation& invocation, const AttachOptions& options)
   const ClientConfig config = EVAC_TRY(invocation.load_client_config());
   if (options.is_foreground) return serve_device(config, options);
   const AttachmentLock lock = EVAC_TRY(open_lock(options.name));
-  const auto lookup =
-      EVAC_TRY(ClusterSession(config).call_controller(nbd::make_lookup_request(options.name)));
+  const auto look_up_volume = [&] {
+    return ClusterSession(config).call_controller(nbd::make_lookup_request(options.name));
+  };
+  auto lookup = EVAC_TRY(look_up_volume());
   EVAC_TRY(check_existing_device(options, lookup));
   EVAC_TRY(start_processes(fs::absolute(EVAC_TRY(invocation.get_cluster_path())), options, lock));
   const uint32_t index = EVAC_TRY(find_device_index(options.name));
   // A concurrent command can have created the device.
+  if (options.takes_ownership) lookup = EVAC_TRY(look_up_volume());
   EVAC_TRY(check_existing_device(options, lookup));
   const std::string path = nbd::make_device_path(index);
   print_result(invocation,
@@ -212,6 +218,27 @@ Result<void> attach_volume(Invocation& invocation, const AttachOptions& options)
   return {};
 }
 
+/// Starts a process that clears the device's disconnect-on-close flag if this one is killed.
+/// Returns its id, and the descriptor whose closure it awaits.
+Result<std::pair<pid_t, FileDescriptor>> start_flag_guard(uint32_t index,
+                                                          const std::string& backend) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0)
+    return make_system_error(ErrorCode::io_error, "pipe", errno);
+  const FileDescriptor read_end(ends[0]);
+  FileDescriptor write_end(ends[1]);
+  const SignalBlocker signal_blocker;
+  const pid_t pid = ::fork();
+  if (pid < 0) return make_system_error(ErrorCode::io_error, "fork", errno);
+  if (pid > 0) return std::pair(pid, std::move(write_end));
+  ::setsid();
+  write_end = FileDescriptor();
+  char byte = 0;
+  std::ignore = ::read(read_end.get(), &byte, 1);
+  std::ignore = nbd::set_disconnect_on_close(index, backend, false);
+  std::_Exit(EXIT_SUCCESS);
+}
+
 /// Only the kernel knows all openers of a device, so it is left to disconnect at the last close.
 Result<void> disconnect_unused_device(uint32_t index, const std::string& backend) {
   const std::string path = nbd::make_device_path(index);
@@ -219,6 +246,11 @@ Result<void> disconnect_unused_device(uint32_t index, const std::string& backend
     return make_error(ErrorCode::conflict, "{} is in use; unmount or close it, or add --force",
                       path);
   };
+  const auto guard = EVAC_TRY(start_flag_guard(index, backend));
+  const ScopeExit end_guard([&] {
+    ::kill(guard.first, SIGKILL);
+    ::waitpid(guard.first, nullptr, 0);
+  });
   // A signal would leave the kernel's flag set, and so remove the device at any later last close.
   std::optional<SignalBlocker> signal_blocker;
   {
@@ -285,7 +317,8 @@ Result<void> detach_volume(Invocation& invocation, const AttachOptions& options)
   } else if (!is_read_only) {
     release = check_release(invocation, options.name, backend);
   }
-  ::unlink(make_state_path(options.name, "fenced").c_str());
+  for (const std::string_view extension : {"fenced", "confirmed"})
+    ::unlink(make_state_path(options.name, extension).c_str());
   if (!release) {
     return make_error(release.error().code,
                       "detached {}, but this host can still be the owner of volume '{}': {}", path,

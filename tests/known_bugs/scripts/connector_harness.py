@@ -54,9 +54,6 @@ class ConnectorCluster(local_cluster.Cluster):
         element = self.get_uri(volume, 0, "--program", "libvirt", *arguments)
         return re.search(r"protocol='nbd' name='([^']+)'", element)[1]
 
-    def show_volume(self, volume):
-        return self.run_json("volume", "show", volume)
-
     def restart_process(self, name):
         self.kill_processes(name)
         self.run("cluster", "start", name)
@@ -146,10 +143,6 @@ class QemuIo(LineProcess):
         lines = self.read_until([" ops; ", "write failed", "read failed"], timeout)
         failures = [line for line in lines if "failed" in line]
         return failures[-1].replace("qemu-io> ", "").strip() if failures else ""
-
-    def quit_cleanly(self):
-        self.send_line("quit")
-        self.process.wait(30)
 
 
 class Guest(LineProcess):

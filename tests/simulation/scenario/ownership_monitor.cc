@@ -72,6 +72,8 @@ bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
   if (is_shared(cache.volume)) {
     return states.back().record.generation > states[cache.first_state_index].record.generation;
   }
+  if (connection.first_write_end == Duration::max() && has_excluded_predecessor(connection))
+    return true;
   for (size_t index = states.size(); index-- > cache.first_state_index;) {
     const VolumeRecord& volume = states[index].record;
     const SessionState& sessions = volume.sessions;
@@ -92,6 +94,27 @@ bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
     if (index > cache.first_state_index &&
         sessions.last_claim != states[index - 1].record.sessions.last_claim) {
       return true;
+    }
+  }
+  return false;
+}
+
+bool OwnershipMonitor::has_excluded_predecessor(const Connection& connection) const {
+  const std::vector<State>& states = states_.at(connection.cache.volume);
+  std::vector<TokenId> ids = connection.token.predecessors;
+  ids.push_back(connection.token.id);
+  for (const Connection& earlier :
+       connections_ | std::views::take(connection.number - 1) | std::views::reverse) {
+    if (std::ranges::count(ids, earlier.token.id) == 0) continue;
+    if (earlier.first_write_end != Duration::max()) break;
+    ids.insert(ids.end(), earlier.token.predecessors.begin(), earlier.token.predecessors.end());
+    for (const State& state : states | std::views::drop(earlier.first_state_index)) {
+      const VolumeRecord& volume = state.record;
+      const bool has_other_owner = volume.has_owner() && volume.owner != earlier.host &&
+                                   volume.owner != earlier.cache.boot_host &&
+                                   std::ranges::count(ids, volume.sessions.last_writer) == 0;
+      if (has_other_owner || std::ranges::count(volume.fences.owners, earlier.host) > 0)
+        return true;
     }
   }
   return false;

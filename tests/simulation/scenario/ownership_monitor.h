@@ -85,6 +85,9 @@ class OwnershipMonitor {
 
   bool is_shared(VolumeId volume) const { return states_.at(volume).back().record.is_shared; }
   Duration get_fence_time(const Cache& cache) const;
+  /// True if the guest of `connection` has had a connection since its last write whose host was
+  /// fenced, or was excluded by another owner. That refusal is permanent.
+  bool has_excluded_predecessor(const Connection& connection) const;
   void check_write(Connection& connection, const Operation& write);
   void ban_other_writers(const Connection& writer, const Operation& write);
   void check_read(Cache& cache, BlockAddress address, const Operation& read,

@@ -150,6 +150,8 @@ Task<Workload::SessionResult> Workload::connect_guest(const Client& client,
       EVAC_CO_TRY(co_await open_session(client, guest->cache, {.token = guest->token}));
   if (guest->move_count != move_count) co_return make_cancelled_move_error();
   guest->cache.connection_number = session->connection.number;
+  // Behind a proxy, the probes of a connection that the guest has left succeed too.
+  session->handle->set_write_gate({.probe_peer = []() -> Task<bool> { co_return true; }});
   session->guest = std::move(guest);
   co_return session;
 }

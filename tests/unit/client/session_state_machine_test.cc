@@ -36,7 +36,7 @@ class SessionStateMachineTest : public testing::Test {
   }
 
   void activate_session(Client& client) {
-    if (!client.machine.start_activation()) return;
+    if (!client.machine.can_activate(volume)) return client.machine.disconnect_peer();
     const SessionIdentity identity{client.machine.get_token(), {0, ++id_count_}, client.host};
     client.machine.complete_activation(identity.activation_id,
                                        apply_event(ActivateEvent{identity, volume.generation}));

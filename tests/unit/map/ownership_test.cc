@@ -25,6 +25,14 @@ class OwnershipMachineTest : public testing::Test {
     session.activation_id = {1, ++counter};
     return apply_event(ActivateEvent{session, volume.generation, false, may_end_writer});
   }
+  /// Like `open_session`, by a client that has heard from every controller.
+  SessionOutcome open_after_upgrade(SessionIdentity& session, Uuid first_activation_id = {}) {
+    session.activation_id = {1, ++counter};
+    return apply_event(ActivateEvent{.session = session,
+                                     .observed_generation = volume.generation,
+                                     .first_activation_id = first_activation_id,
+                                     .are_controllers_upgraded = true});
+  }
   SessionIdentity start_writer(const std::string& client) {
     SessionIdentity session = make_session(client);
     EXPECT_EQ(open_session(session), granted);
@@ -65,6 +73,67 @@ TEST_F(OwnershipMachineTest, TokenThatHasReadBesideAWriterNeverActivates) {
   EXPECT_FALSE(volume.has_owner());
   EXPECT_EQ(open_session(reader), refused);
   EXPECT_EQ(apply_event(ClaimEvent{writer}), superseded);
+}
+
+TEST_F(OwnershipMachineTest, RefusalBesideAWriterRaisesTheClaimOnlyForControllersOfRelease04) {
+  start_writer("a");
+  const Generation claim = volume.sessions.last_claim;
+  SessionIdentity reader = make_session("a");
+  EXPECT_EQ(open_after_upgrade(reader), refused);
+  EXPECT_EQ(volume.sessions.last_claim, claim);
+  EXPECT_FALSE(is_eligible(volume, reader.token));
+  EXPECT_FALSE(is_eligible(volume, {TokenId{1}, claim, {reader.token.id}}));
+  reader = make_session("a");
+  EXPECT_EQ(open_session(reader), refused);
+  EXPECT_GT(volume.sessions.last_claim, claim);
+}
+
+TEST_F(OwnershipMachineTest, RefusedTokensStayIneligibleWhenTheirListIsFull) {
+  SessionIdentity writer = start_writer("a");
+  std::vector<SessionToken> tokens;
+  for (size_t index = 0; index <= 2 * kMaximumRefusedTokenCount; ++index) {
+    SessionIdentity reader = make_session("a");
+    EXPECT_EQ(open_after_upgrade(reader), refused);
+    tokens.push_back(reader.token);
+  }
+  EXPECT_LE(volume.sessions.refused_tokens.size(), kMaximumRefusedTokenCount);
+  for (const SessionToken& token : tokens) EXPECT_FALSE(is_eligible(volume, token));
+  EXPECT_EQ(open_after_upgrade(writer), granted);
+}
+
+TEST_F(OwnershipMachineTest, RefusedClaimMakesItsTokenIneligible) {
+  const SessionIdentity owner = start_writer("a");
+  SessionIdentity guest = make_session("b");
+  ASSERT_EQ(open_session(guest, true), granted);
+  EXPECT_EQ(apply_event(ClaimEvent{.session = guest, .is_persistent_token = true}), refused);
+  apply_event(ReleaseEvent{owner});
+  ASSERT_FALSE(volume.has_owner());
+  EXPECT_EQ(open_session(guest), refused);
+}
+
+TEST_F(OwnershipMachineTest, OnlyTheLatestConnectionOfATokenActivatesAgain) {
+  SessionIdentity guest = make_session("a");
+  SessionIdentity reader = make_session("a");
+  ASSERT_EQ(open_after_upgrade(guest), granted);
+  const Uuid first_activation_id = guest.activation_id;
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_EQ(open_after_upgrade(reader), granted);
+    EXPECT_EQ(open_after_upgrade(guest, first_activation_id), granted);
+  }
+  ASSERT_EQ(open_session(guest), granted);
+  ASSERT_EQ(open_after_upgrade(reader), granted);
+  EXPECT_EQ(open_after_upgrade(guest, first_activation_id), superseded);
+}
+
+TEST_F(OwnershipMachineTest, ReconnectionOfAnEndedWriterExcludesTheTokensThatHaveRead) {
+  SessionIdentity writer = start_writer("a");
+  SessionIdentity reader = make_session("a");
+  ASSERT_EQ(open_session(reader, true), granted);
+  writer.activation_id = {1, ++counter};
+  ASSERT_EQ(apply_event(ActivateEvent{writer, volume.generation, false, false, WriterProcess{}}),
+            granted);
+  EXPECT_EQ(get_session_phase(volume), SessionPhase::writing);
+  EXPECT_FALSE(is_eligible(volume, reader.token));
 }
 
 TEST_F(OwnershipMachineTest, BarrierKeepsTheWriterAndIsIdempotent) {

@@ -133,7 +133,14 @@ TEST_F(ConnectionOrderTest, WriteWithoutPrefixBytesWaitsForTheNextReply) {
 }
 
 TEST_F(ConnectionOrderTest, WriteWithoutPrefixBytesFailsIfNoReplyIsDue) {
-  // The first writes of other connections make the volume probe this one too.
+  // The first writes of other connections make the volume probe this one too, beside its read.
+  Signal recovered;
+  volume.before_request = [&](uint64_t offset) -> Task<Result<void>> {
+    if (offset == kBlockSize) co_await recovered.wait();
+    co_return {};
+  };
+  second.stream.append_input(encode_request(Command::read, kBlockSize, 1));
+  run_until([] { return true; });
   TaskScope probes;
   std::optional<bool> is_open = true;
   const WriteGate gate = volume.write_gate;
@@ -145,6 +152,32 @@ TEST_F(ConnectionOrderTest, WriteWithoutPrefixBytesFailsIfNoReplyIsDue) {
   ASSERT_EQ(write_byte(first, 0, 'l'), 0);
   EXPECT_EQ(write_byte(second, 0, 'a'), EIO);
   EXPECT_EQ(write_byte(second, 0, 'n'), 0);
+}
+
+TEST_F(ConnectionOrderTest, ProbeSendsNothingOnAConnectionWithoutARequest) {
+  TaskScope probes;
+  std::optional<bool> is_open;
+  probes.spawn(internal::store_result(volume.write_gate.probe_peer(), is_open));
+  run_until([&] { return is_open.has_value(); });
+  EXPECT_EQ(second.stream.output, "");
+}
+
+TEST_F(ConnectionOrderTest, DetectionSendsAByteOnlyWhileRequestsAreUnread) {
+  Signal recovered;
+  volume.before_request = [&](uint64_t) -> Task<Result<void>> {
+    co_await recovered.wait();
+    co_return {};
+  };
+  TaskScope detections;
+  for (const size_t expected_size : {0, 1}) {
+    const size_t request_count = expected_size == 0 ? 1 : kConnectionMemoryLimit / kBlockSize;
+    for (size_t index = 0; index < request_count; ++index)
+      second.stream.append_input(encode_request(Command::read, 0, 1));
+    run_until([] { return true; });
+    detections.spawn(volume.write_gate.detect_closed_peer());
+    run_until([] { return true; });
+    EXPECT_EQ(second.stream.output.size(), expected_size);
+  }
 }
 
 TEST_F(ConnectionOrderTest, FlushWaitsForTheDroppedWriteOfAClosedConnection) {

@@ -29,6 +29,7 @@ TEST(TcpTest, AcceptedConnectionEndsAfterAnOutageOf60To75Seconds) {
   const int probe_count = get_option(IPPROTO_TCP, TCP_KEEPCNT);
   EXPECT_GE((probe_count - 1) * interval, 60);
   EXPECT_LE(get_option(IPPROTO_TCP, TCP_KEEPIDLE) + probe_count * interval, 75);
+  EXPECT_EQ(get_option(IPPROTO_TCP, TCP_USER_TIMEOUT), 75'000);
 }
 
 TEST(TcpTest, WriteDisablesQuickAcknowledgments) {
