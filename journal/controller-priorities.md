@@ -90,3 +90,15 @@ These have no bound of their own. None has been seen to overload a controller; t
 - Concurrent callers of `status` take turns, and share no computation.
 - A replacement without a target is not remembered, and those of `evict_full_replicas` have no affinity.
 - Requests carry no deadline, and a cancelled call stays queued on a connection that is not read.
+
+## 10,000 clients
+
+    bench/map/run.py --fleet 4PB --volume-count 10000 --extents-per-volume 64 --phases attach restart-clients
+
+Measured on an idle machine of 32 cores, in three alternating runs. The figure is the time of the last client, in seconds.
+
+| | Release 0.4 | 2b87e283 |
+|---|---|---|
+| They attach | 8.4, 7.7, 8.9 | 7.1, 7.4, 8.1 |
+| They restart | 15.9, 12.8, 16.8 | 12.6, 15.1, 13.4 |
+| Elections | 4, 0, 0 | 0, 0, 0 |

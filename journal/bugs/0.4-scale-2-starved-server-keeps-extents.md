@@ -15,4 +15,13 @@ Then a second member stalled, so the extent had no prompt majority.
 | How many? | A sequential test, from a late ping until it is refuted | A client of 495 servers calls each less than twice a second, so constant sampling would add over half to its packets. |
 | Which budget? | One of the client's machines, or one in eight | If more are late, the cause can be the client's own link, and the rest could not take the load. It needs no state in the controllers. |
 
+**Measured** on an idle machine with 12 servers and 1,000 writes a second, of which one server is stopped for 200 of every 300 ms. Three alternating runs each; the figure is the median of the write p99 of each second.
+
+| Write p99, ms | First 10 s | Second | Third | Replacements |
+|---|---|---|---|---|
+| Release 0.4 | 2 | 1 to 2 | 1 to 2 | 180 to 210 |
+| With the fix | 185 to 190 | 42 to 75 | 1 to 2 | 155 to 168 |
+
+So the regression now lasts 10 to 20 s, which is the time that the test needs.
+
 **Tests.** `StallingServerTest.ServerThatStallsMostOfTheTimeLosesItsWrittenExtents`, in which the longest write falls from 253 ms to under 125, and `ManyServersThatStallMostOfTheTimeKeepTheirExtents` for the budget.

@@ -49,6 +49,17 @@ TEST_F(MapConfirmationTest, RestartedControllersAwaitAndNameThreeServersInSevera
   });
 }
 
+TEST_F(MapConfirmationTest, RebuiltMapDoesNotAwaitDrainedServersInSeveralRacks) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> servers = EVAC_CO_TRY(co_await stop_one_server_in_each_rack());
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, servers));
+    co_await sleep_for(10s);
+    replace_map();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
 TEST_F(MapConfirmationTest, RestartedControllersDoNotAwaitOneRack) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1));

@@ -252,9 +252,10 @@ ConfirmationTally RecoveryMonitor::tally_confirmations() const {
                                   fleet_.get_census().count_single_racks() == 0};
   for (const auto& [id, disk] : cache_.get_state().get_disks()) {
     if (!disk.has_capacity() || confirming_servers_.contains(disk.server)) continue;
-    // The operator has just rebuilt the map without the disk. In an image of etcd, the flag does
-    // not show that the disk has stayed absent.
-    if (disk.is_unreconciled && has_observed_rebuild_) continue;
+    // The operator has just rebuilt the map without the disk, or has found it empty. An image of
+    // etcd does not show that the disk has stayed absent.
+    const bool is_empty = !disk.is_online() && cache_.get_state().get_disk_extents(id).empty();
+    if ((disk.is_unreconciled || is_empty) && has_observed_rebuild_) continue;
     tally.silent_servers.emplace(disk.server, disk.rack);
   }
   return tally;
