@@ -20,4 +20,4 @@ match the source's export name, so the state machine is unchanged. Only storage 
 **Tests.** `test_tenant_isolation.py` calls every method of each restricted role, and searches the responses for the token. `SessionConcealmentTest`.
 
 **Cost.** The command line of 0.4.0 refuses `--successor-of` across certificates. The ids that controllers of 0.4.0 have disclosed stay valid until their sessions end.
-The token of an attachment from before 0.4 is a constant, so it cannot be concealed.
+The token of an attachment from before 0.4 is a constant that cannot be concealed, so the controllers refuse it as a predecessor.

@@ -9,10 +9,10 @@ namespace {
 
 constexpr Duration kRatePollInterval = 50ms;
 
-size_t get_connection_limit() {
+size_t get_descriptor_limit() {
   rlimit descriptors{};
   EVAC_CHECK(::getrlimit(RLIMIT_NOFILE, &descriptors) == 0);
-  return std::min<size_t>(ClientLimits::kMaximumConnectionCount, descriptors.rlim_cur / 4);
+  return descriptors.rlim_cur;
 }
 
 }  // namespace
@@ -20,13 +20,23 @@ size_t get_connection_limit() {
 ClientLimits::ConnectionPermit::~ConnectionPermit() {
   const std::lock_guard lock(limits.mutex_);
   Usage& usage = limits.usage_[name];
-  --usage.connection_count;
   if (has_full_reservation) --usage.full_reservation_count;
+  if (--usage.connection_count == 0) limits.usage_.erase(name);
 }
 
 Result<std::unique_ptr<ClientLimits::ConnectionPermit>> ClientLimits::admit_connection(
     const std::string& name) {
-  const size_t limit = get_connection_limit();
+  return acquire_permit("the certificate of name=" + name, kMaximumConnectionCount);
+}
+
+Result<std::unique_ptr<ClientLimits::ConnectionPermit>> ClientLimits::admit_handshake(
+    const std::string& host) {
+  return acquire_permit("the handshakes of host=" + host, kMaximumHandshakeCount);
+}
+
+Result<std::unique_ptr<ClientLimits::ConnectionPermit>> ClientLimits::acquire_permit(
+    const std::string& name, size_t maximum_count) {
+  const size_t limit = std::min(maximum_count, get_descriptor_limit() / 4);
   const std::lock_guard lock(mutex_);
   Usage& usage = usage_[name];
   if (usage.connection_count >= limit) {

@@ -16,6 +16,8 @@ namespace evac::nbd {
 class ClientLimits {
  public:
   static constexpr size_t kMaximumConnectionCount = 1024;
+  /// Of one host, which need not have a certificate.
+  static constexpr size_t kMaximumHandshakeCount = 4096;
   /// The further connections of a name get kMinimumConnectionMemory.
   static constexpr size_t kFullReservationCount = 64;
 
@@ -34,6 +36,8 @@ class ClientLimits {
   /// ErrorCode::overloaded if `name` has kMaximumConnectionCount connections, or a quarter of the
   /// process's file descriptors.
   Result<std::unique_ptr<ConnectionPermit>> admit_connection(const std::string& name);
+  /// Likewise for the connections of `host` that have not selected an export.
+  Result<std::unique_ptr<ConnectionPermit>> admit_handshake(const std::string& host);
   /// Waits until `name` may cause another request to a controller.
   Task<void> wait_for_request_rate(std::string name);
 
@@ -43,7 +47,12 @@ class ClientLimits {
     size_t full_reservation_count = 0;
   };
 
+  /// `name` describes the holder in the error.
+  Result<std::unique_ptr<ConnectionPermit>> acquire_permit(const std::string& name,
+                                                           size_t maximum_count);
+
   std::mutex mutex_;
+  /// Has no element without connections.
   std::map<std::string, Usage> usage_;
   CommitRateLimiter rate_limiter_;
 };

@@ -45,6 +45,8 @@ struct Connection {
   std::string host = resolve_client_host(socket);
   Negotiation negotiation;
   TimePoint negotiation_deadline;
+  /// Null once the client has selected an export.
+  std::unique_ptr<ClientLimits::ConnectionPermit> handshake_permit;
   bool is_greeted = false;
   /// The export that the client has requested or is using.
   std::optional<ThreadAssignment::Reference> requested_export;
@@ -103,9 +105,15 @@ class Server::Worker {
   Task<void> accept_connections(std::unique_ptr<Listener> listener, std::optional<TlsContext> tls) {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener->accept();
-      tasks_.spawn(serve_connection(std::make_unique<Connection>(
-          std::move(stream), tls, get_now() + server_.negotiation_timeout_,
-          server_.client_limits_)));
+      auto connection = std::make_unique<Connection>(
+          std::move(stream), tls, get_now() + server_.negotiation_timeout_, server_.client_limits_);
+      auto permit = server_.client_limits_.admit_handshake(connection->host);
+      if (!permit) {
+        log_abnormal_end(*connection, permit.error());
+        continue;
+      }
+      connection->handshake_permit = *std::move(permit);
+      tasks_.spawn(serve_connection(std::move(connection)));
     }
   }
 
@@ -139,6 +147,7 @@ class Server::Worker {
       connection->socket.detach();
       co_return owner.adopt_connection(std::move(connection));
     }
+    connection->handshake_permit.reset();
     const FileDescriptor& socket = connection->socket.get_socket();
     ConnectionRegistry* const registry = server_.registry_;
     const std::string registration = registry != nullptr ? registry->add_connection(socket) : "";

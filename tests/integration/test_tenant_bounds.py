@@ -1,6 +1,8 @@
 """One certificate has a bound on what it takes of a gateway, a disk, the map and the audit log."""
 
+import contextlib
 import resource
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +13,7 @@ from conftest import open_cluster
 from harness.cluster import MIB
 from harness.polling import wait_until
 from role_methods import METHODS
-from rpc_connection import OVERLOADED, SUCCESS
+from rpc_connection import OVERLOADED, SOCKET_TIMEOUT, SUCCESS, split_address
 from test_tenant_isolation import connect_export
 from test_tenants import assert_refused, issue_certificate
 from test_tls import connect_replica, make_uri
@@ -69,6 +71,20 @@ def test_connections_of_one_certificate_leave_descriptors_to_others(start_cluste
             return None
 
     wait_until(can_connect, "a free connection")
+
+
+def test_handshakes_of_one_host_leave_descriptors_to_others(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3, gateways=1)
+    create_tenant(cluster, "beta")
+    gateway = cluster.get_process("gateway-0")
+    resource.prlimit(gateway["pid"], resource.RLIMIT_NOFILE, (512, 512))
+    with contextlib.ExitStack() as stack:
+        greetings = [
+            stack.enter_context(socket.create_connection(
+                split_address(gateway["address"]), SOCKET_TIMEOUT, ("127.0.0.2", 0))).recv(1)
+            for _ in range(130)]
+        assert greetings == [b"N"] * 128 + [b""] * 2
+        connect_export(cluster, "beta", "beta").shutdown()
 
 
 def test_requests_that_wait_for_a_limit_leave_memory_to_others(cluster):

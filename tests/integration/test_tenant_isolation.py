@@ -8,7 +8,7 @@ import pytest
 from conftest import open_cluster
 from harness.cluster import BLOCK_SIZE, MIB
 from role_methods import METHODS, PERMITTED_METHODS
-from rpc_connection import PERMISSION_DENIED, SUCCESS, encode_fields
+from rpc_connection import INVALID_ARGUMENT, PERMISSION_DENIED, SUCCESS, encode_fields
 from test_tenants import issue_certificate
 from test_tls import connect_controller, connect_replica, get_volume_id, make_uri
 
@@ -154,6 +154,13 @@ def test_no_method_discloses_the_token_of_another_certificate(cluster, writer, r
     responses = call_permitted_methods(cluster, role, "beta-")
     assert responses["list_volumes"][0] == SUCCESS
     assert [name for name, (_, body) in responses.items() if encoded_token in body] == []
+
+
+def test_constant_token_of_an_upgraded_writer_is_no_predecessor(cluster, writer):
+    connection = connect_controller(cluster, "beta-client")
+    for predecessor, expected in ((2**64 - 2, SUCCESS), (2**64 - 1, INVALID_ARGUMENT)):
+        session = (get_volume_id(cluster, NAME), 1, 1, 1, predecessor, 0, 1, "", "", 0)
+        assert connection.call(METHODS["activate_session"], *session, 0, False) == expected
 
 
 def test_destination_with_another_certificate_succeeds_a_concealed_token(cluster):

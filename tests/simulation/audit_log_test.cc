@@ -104,6 +104,21 @@ TEST_F(AuditLogTest, TenantDisplacesOnlyItsOwnRecords) {
   });
 }
 
+TEST_F(AuditLogTest, BurstOfOneTenantLeavesRoomInTheQueue) {
+  run_controllers([](LoggingController& first, LoggingController& second) -> Task<void> {
+    for (size_t index = 0; index <= 5 * kRecordLimit; ++index) {
+      const std::string tenant = index < 5 * kRecordLimit ? "acme" : "beta";
+      first.log.append_record(
+          AuditClass::access,
+          {.time = get_wall_time(), .client = tenant, .action = tenant, .request_hash = index},
+          tenant);
+    }
+    first.append_request(AuditClass::access, "open");
+    co_await sleep_for(10s);
+    EXPECT_THAT(second.list_outcomes(), testing::IsSupersetOf({"acme", "beta", "open"}));
+  });
+}
+
 TEST_F(AuditLogTest, MergesTheAttemptsOfARequestButNotARepeatedCommand) {
   run_controllers([](LoggingController& first, LoggingController& second) -> Task<void> {
     for (const char* action : {"drain", "undrain", "drain"}) {

@@ -90,12 +90,24 @@ AuditLog::AuditLog(MapCache& cache, size_t maximum_record_count,
   committer_.spawn(commit_records());
 }
 
+/// Once a queue is half full, each tenant can add a hundredth of it, and all of them a quarter.
+bool AuditLog::admit_record(AuditClass audit_class, const std::string& key) {
+  const size_t queued_count = get_queue(audit_class).size();
+  auto& late_counts = late_record_counts_.at(std::to_underlying(audit_class));
+  if (queued_count < maximum_record_count_ / 2) {
+    late_counts.clear();
+    return true;
+  }
+  const std::string_view tenant = get_tenant_suffix(key);
+  if (tenant.empty()) return queued_count < maximum_record_count_;
+  return queued_count < maximum_record_count_ / 4 * 3 &&
+         ++late_counts[std::string(tenant)] <= maximum_record_count_ / 100;
+}
+
 void AuditLog::enqueue_record(AuditClass audit_class, const std::string& key,
                               const AuditRecord& record) {
   auto& queue = get_queue(audit_class);
-  if (queue.size() >= maximum_record_count_ / (get_tenant_suffix(key).empty() ? 1 : 2) &&
-      !queue.contains(key))
-    return;
+  if (!queue.contains(key) && !admit_record(audit_class, key)) return;
   queue[key] = encode_record(key, record).value;
   appended_.notify_all();
 }

@@ -43,6 +43,8 @@ class AuditLog {
   auto& get_queue(AuditClass audit_class) const {
     return queues_->at(std::to_underlying(audit_class));
   }
+  /// False if the queue has no room for another record with `key`.
+  bool admit_record(AuditClass audit_class, const std::string& key);
   void enqueue_record(AuditClass audit_class, const std::string& key, const AuditRecord& record);
   Task<void> commit_records();
   /// Returns the next records to store, and the deletions of those that they displace.
@@ -51,6 +53,8 @@ class AuditLog {
   MapCache& cache_;
   size_t maximum_record_count_;
   std::shared_ptr<AuditQueues> queues_;
+  /// By class and tenant: the records that were queued since the queue has been half full.
+  std::array<std::map<std::string, size_t, std::less<>>, 2> late_record_counts_;
   bool is_failing_ = false;
   Signal appended_;
   Signal commit_ended_;

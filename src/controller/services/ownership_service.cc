@@ -19,7 +19,9 @@ Result<void> validate_session_header(const SessionHeader& header, const VolumeRe
     return make_error(ErrorCode::invalid_argument, "shared volume '{}' has no writer sessions",
                       volume.name);
   }
+  // Everybody knows kMigratedWriterToken, and only attachments, which do not migrate, have it.
   if (header.token.id != TokenId::none && header.activation_id != Uuid() &&
+      std::ranges::count(header.token.predecessors, kMigratedWriterToken) == 0 &&
       header.token.predecessors.size() <= kMaximumPredecessorCount) {
     return {};
   }
