@@ -8,6 +8,6 @@
 
 **Fix.** A second task of each disk finds the replicas with fewer than two verified peers, and synchronizes them as last copies. [The measurements](../awaited-moves.md#verification).
 
-**Test.** `SaturatedClusterTest` takes 4 simulated seconds with the fix, and 16 without it.
+**Test.** `SaturatedClusterTest.SecondCopy*` takes 4 simulated seconds with the fix, and 16 without it.
 
 **Cost.** One round of table summaries for each unverified replica, at most 1,000 a second per disk.

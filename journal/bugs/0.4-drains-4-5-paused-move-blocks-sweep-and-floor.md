@@ -11,6 +11,6 @@ replaced for a sweep either. Each refused attempt to raise the floor also double
 **Fix.** `is_extent_awaited` covers both waits. Such a move is cancelled in a pause, and otherwise copies at the priority of repairs, also if it only rebalances.
 A disk tries no floor of a moving extent, and resets its delays when the pressure rises. [The options](../awaited-moves.md).
 
-**Test.** The three tests of `PausedMoveTest` fail without the fix. Both scripts passed with it, and were removed.
+**Test.** The three tests of `PausedMoveTest` and `SaturatedClusterTest.DrainStopsYielding*` fail without the fix. Both scripts passed with it, and were removed.
 
 **Cost.** A cancelled move repeats its copy after `resume`.

@@ -7,24 +7,30 @@
 namespace evac::simulation::stalled_move_test {
 namespace {
 
+/// Leaves "volume" with an owner that cannot take part in a snapshot.
+Task<void> write_and_crash(Simulator& simulator, NetworkFabric& fabric, SimulatedCluster& cluster,
+                           uint64_t block_count) {
+  bool has_written = false;
+  Machine writer_host(simulator, fabric, "writer", [&](Network& network) -> Task<void> {
+    VolumeClient writer(network, {.controllers = cluster.get_controller_addresses()});
+    const auto volume = (co_await writer.open_volume("volume")).value();
+    for (uint64_t index = 0; index < block_count; ++index) {
+      EXPECT_TRUE(co_await volume->write(index * kBlockSize, make_block(1)));
+    }
+    has_written = true;
+    co_await sleep_for(1h);
+  });
+  while (!has_written) co_await sleep_for(100ms);
+  writer_host.stop_process(StopKind::power_loss);
+}
+
 class PausedMoveTest : public ScriptedExtentTest {
  protected:
   static constexpr uint32_t kBlockCount = 16384;
 
   PausedMoveTest() : ScriptedExtentTest({.server_count = 4, .extent_blocks = kBlockCount}) {}
 
-  /// Leaves the volume unsettled, with an owner that cannot take part in a snapshot.
-  Task<void> crash_writer() {
-    bool has_written = false;
-    Machine writer_host(simulator, fabric, "writer", [&](Network& network) -> Task<void> {
-      VolumeClient writer(network, {.controllers = cluster.get_controller_addresses()});
-      const auto volume = (co_await writer.open_volume("volume")).value();
-      has_written = (co_await volume->write(0, make_block(1))).has_value();
-      co_await sleep_for(1h);
-    });
-    while (!has_written) co_await sleep_for(100ms);
-    writer_host.stop_process(StopKind::power_loss);
-  }
+  Task<void> crash_writer() { return write_and_crash(simulator, fabric, cluster, 1); }
 
   static Task<Result<CreateSnapshotRequest::Response>> create_snapshot(VolumeClient& client) {
     return client.get_controllers().call(
@@ -205,6 +211,28 @@ TEST_F(SaturatedClusterTest, SecondCopyIsVerifiedBeforeClientsAfterAPowerLossInA
       co_await sleep_for(2s);
     } while (EVAC_CO_TRY(co_await get_controllers().call(GetStatusRequest{})).min_copies < 2);
     EXPECT_LT((get_now() - start_time) / 1s, 10);
+    co_return {};
+  });
+}
+
+TEST_F(SaturatedClusterTest, DrainStopsYieldingOnceASnapshotWaitsForIt) {
+  constexpr uint32_t kBlockCount = 1024;
+  run_loads({{.volume_count = 16, .block_count = 256}}, [&]() -> Task<Result<void>> {
+    const CreateVolumeRequest request{.name = "volume",
+                                      .size_bytes = kBlockCount * kBlockSize,
+                                      .stripe_width = 1,
+                                      .extent_blocks = kBlockCount};
+    const ExtentId extent{EVAC_CO_TRY(co_await get_controllers().call(request)).id, 0};
+    co_await write_and_crash(simulator, fabric, cluster, kBlockCount);
+    EVAC_CO_TRY(co_await get_controllers().call(
+        ChangeDisksRequest{DiskAction::drain, {map.find_entry(extent)->current[0]}}));
+    while (!map.find_entry(extent)->is_moving()) co_await sleep_for(10ms);
+    loads.front().options.rate = 3 * reference_rate;
+    co_await sleep_for(1s);
+    EVAC_CO_TRY(co_await get_controllers().call(
+        CreateSnapshotRequest{
+            "volume", "snapshot", get_random().draw_uuid(), {.writer_timeout = 1s}},
+        1min));
     co_return {};
   });
 }
