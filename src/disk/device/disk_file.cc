@@ -20,6 +20,7 @@
 #include "base/memory_pool.h"
 #include "config/text_file.h"
 #include "disk/device/compact_device.h"
+#include "disk/device/flush_thread.h"
 #include "runtime/signal.h"
 
 namespace evac {
@@ -193,14 +194,10 @@ void collapse_into_huge_pages(int descriptor, uint64_t size) {
   ::munmap(reserved, size + kHugePageSize);
 }
 
-/// A thread in a hung flush outlives a killed process. It therefore gets a descriptor table of its
-/// own, and keeps neither the server's ports nor the locks of other disks.
 Result<void> flush_in_isolation(int descriptor, const std::string& path) {
   Result<void> result;
   std::thread([&] {
-    if (::close_range(descriptor + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0) {
-      ::close_range(STDERR_FILENO + 1, std::max(descriptor - 1, 0), 0);
-    }
+    isolate_descriptors(descriptor, descriptor);
     if (::fdatasync(descriptor) != 0) result = make_file_error("flush", path);
   }).join();
   return result;

@@ -80,7 +80,11 @@ Task<Result<void>> FileDevice::execute_transfer(FileOperation operation, uint64_
   const uint64_t size = get_total_size(buffers);
   const auto transfer =
       std::make_shared<FileTransfer>(file_.descriptor, operation, offset, std::move(buffers));
-  if (ring_) {
+  const bool is_isolated = operation == FileOperation::flush && !file_.is_in_memory;
+  if (is_isolated && !flush_thread_) flush_thread_ = FlushThread::start(file_.descriptor->get());
+  if (is_isolated && flush_thread_) {
+    transfer->result = co_await flush_thread_->flush();
+  } else if (ring_) {
     co_await ring_->execute(transfer);
   } else if (file_.is_in_memory) {
     // io_uring would hand this copy to a worker thread, which costs more than the copy.

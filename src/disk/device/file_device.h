@@ -2,6 +2,7 @@
 
 #include "disk/device/disk_file.h"
 #include "disk/device/flush_group.h"
+#include "disk/device/flush_thread.h"
 #include "disk/device/io_ring.h"
 #include "disk/health/smart_monitor.h"
 
@@ -34,6 +35,8 @@ class FileDevice final : public Device {
   DiskFile file_;
   std::unique_ptr<SmartMonitor> smart_monitor_;
   std::shared_ptr<IoRing> ring_;
+  /// Starts with the first flush.
+  std::unique_ptr<FlushThread> flush_thread_;
   bool is_dead_ = false;
   /// The writes in progress in `flush_group_`.
   size_t write_count_ = 0;

@@ -78,6 +78,27 @@ TEST(OpeningFlushTest, HoldsNoOtherDescriptorOfTheProcess) {
   EXPECT_EQ(holds_descriptor, true);
 }
 
+TEST(DeviceFlushTest, HoldsNoOtherDescriptorOfTheProcessAndReleasesTheDisk) {
+  EventLoop loop;
+  const TemporaryDirectory directory;
+  const FileDescriptor lower(::open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const FileDescriptor higher(::fcntl(lower.get(), F_DUPFD_CLOEXEC, 500));
+  {
+    DiskFile file = open_disk_file({directory.get_path() / "disk", kMiB}).value();
+    file.is_in_memory = false;
+    FileDevice device(std::move(file), nullptr);
+    size_t isolated_flush_count = 0;
+    flush_observer = [&] {
+      if (::fcntl(lower.get(), F_GETFD) < 0 && ::fcntl(higher.get(), F_GETFD) < 0)
+        ++isolated_flush_count;
+    };
+    for (int index = 0; index < 3; ++index) EXPECT_TRUE(loop.run(device.flush()));
+    flush_observer = {};
+    EXPECT_EQ(isolated_flush_count, 3);
+  }
+  EXPECT_TRUE(open_disk_file({directory.get_path() / "disk", kMiB}));
+}
+
 }  // namespace
 }  // namespace evac::writeback_error_test
 
