@@ -31,6 +31,10 @@ must not be what a promotion returns to, so it is copied without becoming the la
 **Fix.** Each poll sends the locks that outlast those of the copies. A skipped one is copied like a superseded one, once no later snapshot is due, and the last snapshot is then restored.
 The lock's calendar time identifies it: the two clusters' times drift apart, so a comparison of the remaining durations would commit at every poll.
 
-**Test.** `test_snapshots_that_are_locked_after_a_pull_reach_the_secondary`, and `PullPlanTest`.
+**A regression (tfix-2).** An independent tester (a model) locked a snapshot that fitted on the secondary once, but not twice. The return to the last snapshot then failed, and with it every promotion.
+The first version also took an earlier base, or none, and so rewrote the whole volume in each direction. Such a pull now has the last snapshot as its base, starts only from a complete secondary,
+and is refused unless the disks have room for three times the difference. That is a check and no reservation, so other writers can still fill the cluster during the pull.
+
+**Test.** `test_snapshots_that_are_locked_after_a_pull_reach_the_secondary`, `test_late_lock_that_does_not_fit_leaves_the_secondary_complete`, and `PullPlanTest`.
 
 **Cost.** The secondary stores the difference to a skipped snapshot twice, and is partial during both copies. A controller of 0.4.0 ignores the locks until it is upgraded.

@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kProgressReportInterval = 5s;
 /// Covers the sweep after the pull of a gateway that has died.
 constexpr Duration kPullCompletionTimeout = 10min;
+/// A snapshot before the last one stores its differences, and the return to the last one stores
+/// them again. The third share covers unevenly filled disks and other writers.
+constexpr uint64_t kReversePullSpaceFactor = 3;
 
 /// Returns MirrorProgress::source_period for the secondary `copy` of `source`.
 Duration find_snapshot_period(const VolumeRecord& source, const VolumeRecord& copy) {
@@ -104,7 +107,13 @@ class MirrorPull {
             has_final_snapshot(source) && source.mirror.last_snapshot == snapshot.uuid;
         EVAC_CO_TRY(check_snapshot_admission(copy, name, is_final));
       }
-      EVAC_CO_TRY(co_await open_target(copy, snapshot));
+      uint64_t required_bytes = 0;
+      if (const SnapshotRecord* later = find_snapshot(source, base);
+          later != nullptr && later->limit > snapshot.limit) {
+        reverse_changes_ = EVAC_CO_TRY(co_await list_reverse_changes(copy.name, snapshot, *later));
+        required_bytes = kReversePullSpaceFactor * count_data_bytes(*reverse_changes_);
+      }
+      EVAC_CO_TRY(co_await open_target(copy, snapshot, required_bytes));
       request.members.push_back({{copy.id, targets_.back().record.transfer->token},
                                  describe_copy(snapshot, name, remote_.now)});
     }
@@ -123,7 +132,24 @@ class MirrorPull {
     co_return {};
   }
 
-  Task<Result<void>> open_target(const VolumeRecord& copy, const SnapshotRecord& snapshot) {
+  /// Returns the ranges in which the source's `snapshot` can differ from its `later` one.
+  Task<Result<ChangedRanges>> list_reverse_changes(const std::string& volume_name,
+                                                   const SnapshotRecord& snapshot,
+                                                   const SnapshotRecord& later) {
+    const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await source_.get_client().open_volume(
+        volume_name + '/' + later.name, {.volume_uuid = later.uuid}));
+    const ChangedRanges changes = EVAC_CO_TRY(co_await list_changed_ranges(*source, snapshot.uuid));
+    ChangedRanges ranges;
+    for (const ChangedRange& range : changes) {
+      if (range.offset >= snapshot.size_bytes) break;
+      append_changed_range(
+          ranges, {range.offset, std::min(range.length, snapshot.size_bytes - range.offset)});
+    }
+    co_return ranges;
+  }
+
+  Task<Result<void>> open_target(const VolumeRecord& copy, const SnapshotRecord& snapshot,
+                                 uint64_t required_bytes) {
     if (snapshot.size_bytes > copy.size_bytes) {
       EVAC_CO_TRY(co_await client_.get_controllers().call(
           GrowVolumeRequest{copy.id, snapshot.size_bytes, make_reference(copy)},
@@ -133,7 +159,7 @@ class MirrorPull {
         .source = snapshot.uuid,
         .command = fmt::format("evac mirror promote {} --force", copy.mirror.target)};
     VolumeRecord record = EVAC_CO_TRY(co_await client_.get_controllers().call(
-        BeginPullRequest{make_transfer_request(copy, transfer)}));
+        BeginPullRequest{make_transfer_request(copy, transfer), required_bytes}));
     targets_.push_back(EVAC_CO_TRY(co_await open_transfer_target(client_, std::move(record))));
     co_return {};
   }
@@ -144,7 +170,9 @@ class MirrorPull {
     const VolumeRecord& copy = local_.volumes[index];
     const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await source_.get_client().open_volume(
         copy.name + '/' + snapshot.name, {.volume_uuid = snapshot.uuid}));
-    const ChangedRanges changes = EVAC_CO_TRY(co_await list_changed_ranges(*source, planned.base));
+    const ChangedRanges changes =
+        reverse_changes_ ? *reverse_changes_
+                         : EVAC_CO_TRY(co_await list_changed_ranges(*source, planned.base));
     uint64_t remaining_bytes = count_data_bytes(changes);
     const auto report_periodically = [&]() -> Task<void> {
       for (Duration delay = 1s;; delay = kProgressReportInterval) {
@@ -176,6 +204,8 @@ class MirrorPull {
   ListSnapshotsRequest::Response remote_;
   std::vector<SnapshotHolder> holders_;
   std::vector<TransferTarget> targets_;
+  /// Of the only planned copy, if that precedes its base.
+  std::optional<ChangedRanges> reverse_changes_;
 };
 
 }  // namespace

@@ -100,21 +100,28 @@ class PullPlanner {
   }
 
   /// Returns a missing locked snapshot that is superseded, is not part of a set, or precedes the
-  /// last snapshot. The first two are due before a later `next`. The third delays no `next`, but
-  /// needs one to make the secondary complete again.
+  /// last snapshot. The first two are due before a later `next`. The third waits until `next` is
+  /// complete, and has that as its base.
   std::optional<PlannedCopy> find_single_locked_snapshot(
       const std::optional<SnapshotSet>& next) const {
     const bool is_next_pending = next && has_member(*next, [&](size_t index) {
                                    return !is_last_snapshot(index, (*next)[index]);
                                  });
+    const bool is_complete = next && !is_next_pending && !has_member(*next, [&](size_t index) {
+                               return copies_[index].transfer.has_value();
+                             });
     for (size_t index = 0; index < sources_.size(); ++index) {
       for (const SnapshotRecord& snapshot : list_ready_snapshots(sources_[index])) {
         if (is_next_pending && snapshot.limit >= (*next)[index].limit) break;
-        const bool is_due = (next && !is_next_pending) || !precedes_last_snapshot(index, snapshot);
-        if (is_due && is_locked(snapshot, cluster_time_) && is_missing(index, snapshot) &&
-            !sources_[index].layers.has_loss(snapshot.limit)) {
-          return plan_copy(index, snapshot, true);
+        if (!is_locked(snapshot, cluster_time_) || !is_missing(index, snapshot) ||
+            sources_[index].layers.has_loss(snapshot.limit)) {
+          continue;
         }
+        PlannedCopy copy = plan_copy(index, snapshot, true);
+        if (!precedes_last_snapshot(index, snapshot)) return copy;
+        if (!is_complete || snapshot.limit > (*next)[index].limit) continue;
+        copy.base = (*next)[index].uuid;
+        return copy;
       }
     }
     return std::nullopt;

@@ -18,7 +18,8 @@ struct PlannedCopy {
   size_t volume_index = 0;
   /// The source's record, with the `is_superseded` that its copy gets.
   SnapshotRecord snapshot;
-  /// The newest snapshot up to that one which both volumes have, or zero.
+  /// The newest snapshot up to that one which both volumes have, or zero. If that one precedes the
+  /// secondary's last snapshot, the latter is its base.
   Uuid base;
 };
 

@@ -35,6 +35,8 @@ struct BeginPullRequest {
   using Response = VolumeRecord;
 
   BeginTransferRequest transfer;
+  /// ErrorCode::no_space unless the disks have this much room, before replication.
+  uint64_t required_bytes = 0;
 };
 
 /// Makes all volumes of a mirror complete, and takes their snapshots, in one transaction. With a

@@ -7,7 +7,7 @@ import pytest
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from mirror_sites import SITE_OPTIONS, get_mirror, start_mirror, wait_for_pull
-from snapshot_data import change_volume, connect_snapshot, list_snapshot_names
+from snapshot_data import change_volume, connect_snapshot, list_snapshot_names, wait_for_release
 from volume_data import assert_contents, create_filled_volume
 
 
@@ -42,7 +42,13 @@ def test_snapshots_that_are_locked_after_a_pull_reach_the_secondary(sites):
     first, second = sites
     skipped = create_filled_volume(first, "scans", MIB)
     first.run("snapshot", "create", "scans/skipped")
-    recent = change_volume(first, "scans", skipped, [1])
+    first.run("volume", "grow", "scans", "--size", "2MiB")
+    recent = change_volume(first, "scans", skipped + bytes(MIB), [1, 20])
+    handle = first.connect("scans")
+    handle.trim(BLOCK_SIZE, 0)
+    handle.shutdown()
+    wait_for_release(first, "scans")
+    recent = bytes(BLOCK_SIZE) + recent[BLOCK_SIZE:]
     start_mirror(first, second, "scans", "recent")
     assert list_snapshot_names(second, "scans") == ["recent"]
     for name in "recent", "skipped":
@@ -57,6 +63,20 @@ def test_snapshots_that_are_locked_after_a_pull_reach_the_secondary(sites):
         assert "is locked" in refusal
     second.run("mirror", "promote", "scans", "--force")
     assert_contents(second.connect("scans"), latest)
+
+
+def test_late_lock_that_does_not_fit_leaves_the_secondary_complete(start_cluster):
+    first, second = start_cluster(**SITE_OPTIONS, disk_size="128MiB"), start_cluster(**SITE_OPTIONS)
+    contents = create_filled_volume(first, "scans", 20 * MIB)
+    first.run("snapshot", "create", "scans/skipped")
+    contents = change_volume(first, "scans", contents, list(range(320)))
+    start_mirror(first, second, "scans", "recent")
+    first.run("snapshot", "lock", "scans/skipped", "--for", "1d")
+    error = wait_until(lambda: get_mirror(second, "scans")["last_error"], "the refusal")
+    assert "earlier, locked snapshot" in error
+    first.run("mirror", "demote", "scans")
+    second.run("mirror", "promote", "scans")
+    assert_contents(second.connect("scans"), contents)
 
 
 def test_deletion_on_the_source_does_not_roll_the_secondary_back(sites):

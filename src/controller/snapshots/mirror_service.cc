@@ -1,6 +1,7 @@
 #include "controller/snapshots/mirror_service.h"
 
 #include "controller/map/volume_update.h"
+#include "controller/services/volume_reservation.h"
 #include "controller/snapshots/snapshot_creator.h"
 #include "controller/snapshots/snapshot_update.h"
 #include "controller/snapshots/transfer_service.h"
@@ -237,8 +238,14 @@ Task<Result<EmptyResponse>> MirrorService::set_role(const SetMirrorRoleRequest& 
 Task<Result<VolumeRecord>> MirrorService::begin_pull(const BeginPullRequest& request,
                                                      const RpcServer::Peer& peer) {
   return commit_transfer_start(
-      controller_, request.transfer, peer, [this](const VolumeRecord& volume) -> Result<void> {
+      controller_, request.transfer, peer,
+      [this, required_bytes = request.required_bytes](const VolumeRecord& volume) -> Result<void> {
         EVAC_TRY(check_secondary(volume));
+        if (Result<void> space = check_total_space(controller_.fleet, volume, required_bytes);
+            !space) {
+          return make_error(ErrorCode::no_space, "cannot pull an earlier, locked snapshot: {}",
+                            space.error().message);
+        }
         if (!volume.has_owner() || sessions_.get_owner_absence(volume.id) > kPullTakeoverTimeout) {
           return {};
         }

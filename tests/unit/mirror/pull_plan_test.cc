@@ -143,6 +143,16 @@ TEST_F(PullPlanTest, SkippedSnapshotIsCopiedOnceItIsLockedAndDelaysNoLaterOne) {
   EXPECT_EQ(pull_snapshots(), (Names{"next", "(skipped)", "next"}));
 }
 
+TEST_F(PullPlanTest, SecondaryIsCompleteBeforeEachSnapshotThatPrecedesItsLastOne) {
+  const std::array skipped{take_snapshot("first"), take_snapshot("second")};
+  const Uuid recent = take_snapshot("recent");
+  pull_snapshots();
+  for (const Uuid uuid : skipped)
+    ASSERT_TRUE(lock_snapshot(sources[0], uuid, RetentionTime() + 1h));
+  EXPECT_EQ(plan_next_pull(sources, copies, 0s).value().copies.at(0).base, recent);
+  EXPECT_EQ(pull_snapshots(), (Names{"(first)", "recent", "(second)", "recent"}));
+}
+
 TEST_F(PullPlanTest, LockIsMissingUntilTheCopyHasItOrALongerOne) {
   const Uuid uuid = take_snapshot("monday");
   pull_snapshots();
