@@ -83,3 +83,12 @@ One attempt had accepted the first disk while the second was being reopened, so 
 - `test_interrupted_detach_keeps_the_device` also sends `SIGKILL`, and `TcpTest` also checks `TCP_USER_TIMEOUT`.
 - The random simulation's monitor accepts the refusal of a guest whose earlier connection was on a fenced or excluded host, because such a refusal is now permanent (seed 212).
   Its guests have probes that always succeed, so that their connections activate again.
+
+## Operator procedures
+
+- `test_reader_certificate_backs_up_with_two_holds_of_its_own_name` expects the hold `backup-HASH@vault` instead of `vault` (archive-11), and checks the limit of two snapshots with that hold.
+  It also checks the new limit of four holds, and that a label reaches no other certificate's hold.
+- `test_waiting_backup_of_a_reader_replaces_the_hold_of_an_interrupted_one` imitates the interrupted backup with that hold too.
+- `test_dead_processes_are_named_until_they_return_or_are_forgotten` waits for the same `process list`. It failed once with only the dead controller missing,
+  probably because each controller times an outage by its own reports, and the status had come from another.
+- The fixtures of `ListenerMonitorTest`, `VolumeLimiterTest` and `BackupDirectoryTest` have further options. Their former cases are unchanged.

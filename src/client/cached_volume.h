@@ -19,9 +19,9 @@ class CachedVolume {
       : record_(std::move(record)),
         blocks_(context, record_.id, VolumeLayout(cluster, record_)),
         limiter_(context.controllers.get_connections().size(),
-                 [&context, id = record_.id](
+                 [this, &context, id = record_.id](
                      size_t index, LimitFractions demand) -> Task<Result<LimitFractions>> {
-                   const ShareLimitsRequest request{id, demand};
+                   const ShareLimitsRequest request{id, demand, limiter_.is_background()};
                    co_return co_await context.controllers.get_connections()[index]->call(request);
                  }) {
     limiter_.set_limits(record_.settings.limits);

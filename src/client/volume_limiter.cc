@@ -7,6 +7,8 @@ namespace {
 constexpr double kMinimumShare = 1e-4;
 /// A longer delay could overflow a Duration.
 constexpr Duration kMaximumSleep = 1h;
+/// Covers the wait of a large request under a low limit.
+constexpr Duration kForegroundDuration = 1min;
 
 }  // namespace
 
@@ -50,7 +52,11 @@ void VolumeLimiter::set_limits(const VolumeLimits& limits) {
   }
 }
 
-Task<void> VolumeLimiter::admit_request(uint64_t byte_count) {
+Task<void> VolumeLimiter::admit_request(uint64_t byte_count, bool is_background) {
+  const auto record_priority = [&] {
+    if (!is_background) foreground_end_time_ = get_now() + kForegroundDuration;
+  };
+  record_priority();
   const Semaphore::Permit permit = co_await queue_.acquire();
   while (true) {
     refill_buckets();
@@ -58,6 +64,7 @@ Task<void> VolumeLimiter::admit_request(uint64_t byte_count) {
     if (delay <= 0s) break;
     co_await rate_changed_.wait_for(delay);
   }
+  record_priority();
   requests_.take_tokens(1);
   bytes_.take_tokens(byte_count);
   if (has_limit() && reporter_.is_empty()) reporter_.spawn(report_demands());

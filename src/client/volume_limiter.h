@@ -26,7 +26,9 @@ class VolumeLimiter {
   void set_limits(const VolumeLimits& limits);
   bool has_limit() const { return requests_.limit > 0 || bytes_.limit > 0; }
   /// A request of any size starts once the earlier ones have been paid for.
-  Task<void> admit_request(uint64_t byte_count);
+  Task<void> admit_request(uint64_t byte_count, bool is_background = false);
+  /// See ShareLimitsRequest.
+  bool is_background() const { return get_now() >= foreground_end_time_; }
 
  private:
   struct TokenBucket {
@@ -58,6 +60,7 @@ class VolumeLimiter {
   TokenBucket requests_;
   TokenBucket bytes_;
   TimePoint refill_time_ = get_now();
+  TimePoint foreground_end_time_ = get_now();
   Semaphore queue_{1};
   Signal rate_changed_;
   TaskScope reporter_;

@@ -91,6 +91,7 @@ class Controller {
         key_service_(state_, *server_, revocation_service_, options.state_directory, options.name),
         audit_service_(state_, *server_, std::move(audit_queues)) {
     state_.record_page_bytes = options.record_page_bytes;
+    state_.name = options.name;
     add_transfer_methods(state_, *server_);
   }
   /// The handlers' tasks refer to the services, so they end first.

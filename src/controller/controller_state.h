@@ -55,6 +55,7 @@ struct ControllerState {
   LatencyMonitor latency;
   /// See ControllerOptions.
   size_t record_page_bytes = 0;
+  std::string name;
 };
 
 }  // namespace evac

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "map/hold_name.h"
 #include "map/map_store.h"
 #include "map/names.h"
 
@@ -237,7 +238,11 @@ void postpone_expiry(VolumeRecord& volume, Uuid uuid, RetentionTime expiry_time)
 }
 
 Result<void> hold_snapshot(VolumeRecord& volume, Uuid uuid, const std::string& hold) {
-  EVAC_TRY(validate_name("hold", hold, kMaximumSnapshotNameLength));
+  for (const std::string_view part :
+       {std::string_view(hold).substr(0, hold.find(kHoldLabelSeparator)),
+        remove_hold_label(hold)}) {
+    EVAC_TRY(validate_name("hold", part, kMaximumSnapshotNameLength));
+  }
   const SnapshotRecord snapshot = EVAC_TRY(find_ready_snapshot(volume, uuid));
   if (std::ranges::count(snapshot.holds, hold) > 0) return {};
   if (snapshot.holds.size() >= kMaximumHoldCount) {

@@ -24,6 +24,8 @@ struct ShareLimitsRequest {
   VolumeId volume = VolumeId::none;
   /// What the sender has used in the last interval, or 1 if its share was too small.
   LimitFractions demand;
+  /// The sender has only read snapshots, as a backup does, so it yields to the other clients.
+  bool is_background = false;
 };
 
 }  // namespace evac

@@ -8,9 +8,11 @@
 namespace evac {
 namespace {
 
-double compute_fair_share(std::vector<double> other_demands) {
+/// A backup ends even if its volume is always at the limit.
+constexpr double kMinimumBackgroundShare = 0.1;
+
+double compute_fair_share(std::vector<double> other_demands, double remainder) {
   std::ranges::sort(other_demands);
-  double remainder = 1;
   auto client_count = static_cast<double>(other_demands.size() + 1);
   for (const double demand : other_demands) {
     if (demand >= remainder / client_count) break;
@@ -34,17 +36,25 @@ LimitFractions LimitShares::record_demand(uint64_t connection_number,
   }
   demands_[{request.volume, connection_number}] = {
       {clamp_demand(request.demand.requests), clamp_demand(request.demand.bytes)},
-      now + kDemandLifetime};
-  std::vector<double> request_demands;
-  std::vector<double> byte_demands;
-  for (auto other = demands_.lower_bound({request.volume, 0});
-       other != demands_.end() && other->first.first == request.volume; ++other) {
-    if (other->first.second == connection_number) continue;
-    request_demands.push_back(other->second.fractions.requests);
-    byte_demands.push_back(other->second.fractions.bytes);
-  }
-  return {compute_fair_share(std::move(request_demands)),
-          compute_fair_share(std::move(byte_demands))};
+      now + kDemandLifetime,
+      request.is_background};
+  const auto compute_share = [&](double LimitFractions::* limit) {
+    std::vector<double> class_demands;
+    double other_class_demand = 0;
+    for (auto other = demands_.lower_bound({request.volume, 0});
+         other != demands_.end() && other->first.first == request.volume; ++other) {
+      if (other->second.is_background != request.is_background) {
+        other_class_demand += other->second.fractions.*limit;
+      } else if (other->first.second != connection_number) {
+        class_demands.push_back(other->second.fractions.*limit);
+      }
+    }
+    const double minimum_share =
+        request.is_background ? kMinimumBackgroundShare : 1 - kMinimumBackgroundShare;
+    return compute_fair_share(std::move(class_demands),
+                              std::max(1 - other_class_demand, minimum_share));
+  };
+  return {compute_share(&LimitFractions::requests), compute_share(&LimitFractions::bytes)};
 }
 
 }  // namespace evac

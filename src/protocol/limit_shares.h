@@ -6,7 +6,8 @@
 
 namespace evac {
 
-/// Divides the limits of each volume among its clients, by max-min fairness.
+/// Divides the limits of each volume among its clients, by max-min fairness. Background clients
+/// divide what the others leave, and at least a tenth.
 class LimitShares {
  public:
   /// A client that has sent no demand for this long needs no share.
@@ -19,6 +20,7 @@ class LimitShares {
   struct Demand {
     LimitFractions fractions;
     TimePoint expiry_time;
+    bool is_background = false;
   };
 
   /// By volume and connection.

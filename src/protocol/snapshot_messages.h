@@ -56,9 +56,11 @@ struct ListSnapshotsRequest {
     std::vector<VolumeRecord> volumes;
     Uuid cluster_id;
     RetentionTime now;
-    /// The only hold that the sender may use, or empty if it may use any.
+    /// The name of the holds that the sender may use, or empty if it may use any.
     std::string required_hold;
     VolumeId next_volume = VolumeId::none;
+    /// It may put a label before that name; see hold_name.h. False up to release 0.4.
+    bool allows_hold_labels = false;
   };
 
   /// The name of a volume or of a group, or empty for all volumes.

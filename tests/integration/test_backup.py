@@ -208,10 +208,47 @@ def test_reader_certificate_backs_up_with_two_holds_of_its_own_name(start_cluste
     for index in range(3):
         back_up(reader, f"scans/s{index}", tmp_path / "backups")
     assert "only the hold 'vault'" in get_error(reader, "snapshot", "hold", "scans/s0", "other")
+    [hold] = reader.run_json("snapshot", "list")[2]["holds"]
+    assert hold.endswith("@vault")
+    reader.run("snapshot", "hold", "scans/s0", hold)
+    assert "already holds 2" in get_error(reader, "snapshot", "hold", "scans/s1", hold)
+    reader.run("snapshot", "release", "scans/s0", hold)
+    assert [row["holds"] for row in reader.run_json("snapshot", "list")] == [[], [], [hold]]
+    for other in ("vault@other", "a@b@vault", "@vault"):
+        get_error(reader, "snapshot", "hold", "scans/s0", other)
+    for other in ("vault", "a@vault", "b@vault"):
+        reader.run("snapshot", "hold", "scans/s0", other)
+    assert "4 other holds" in get_error(reader, "snapshot", "hold", "scans/s0", "c@vault")
+
+
+def test_reader_certificate_keeps_one_base_for_each_directory(start_cluster, tmp_path):
+    cluster = start_cluster(tls=True)
+    create_history(cluster, "scans")
+    cluster.run("certificates", "issue", "reader", "vault", "--volume", "scans")
+    reader = Cluster(cluster.directory / "certificates" / "vault")
+
+    def list_holds():
+        return [row["holds"] for row in reader.run_json("snapshot", "list")]
+
+    back_up(reader, "scans/s0", tmp_path / "daily")
+    [daily] = list_holds()[0]
+    # Release 0.4 has left this hold.
     reader.run("snapshot", "hold", "scans/s0", "vault")
-    assert "already holds 2" in get_error(reader, "snapshot", "hold", "scans/s1", "vault")
-    reader.run("snapshot", "release", "scans/s0", "vault")
-    assert [row["holds"] for row in reader.run_json("snapshot", "list")] == [[], [], ["vault"]]
+    reader.run("snapshot", "release", "scans/s0", daily)
+    back_up(reader, "scans/s0", tmp_path / "weekly")
+    [weekly] = set(list_holds()[0]) - {"vault"}
+    back_up(reader, "scans/s1", tmp_path / "daily")
+    assert list_holds() == [[weekly], [daily], []]
+
+
+def test_full_backup_of_an_earlier_snapshot_starts_a_new_chain(cluster, tmp_path):
+    create_history(cluster, "scans")
+    options = ["--directory", tmp_path / "backups"]
+    cluster.run("backup", "create", "scans/s1", *options)
+    full = cluster.run("backup", "create", "scans/s0", *options, "--full", "--json")
+    assert "belongs to the former chain" in full.stderr
+    later = cluster.run_json("backup", "create", "scans/s2", *options)
+    assert later["base_uuid"] == json.loads(full.stdout)["uuid"]
 
 
 def test_revert_keeps_its_expired_snapshot_until_it_is_complete(cluster):

@@ -92,7 +92,8 @@ def test_waiting_backup_of_a_reader_replaces_the_hold_of_an_interrupted_one(star
     reader = Cluster(cluster.directory / "certificates" / "vault")
     directory = tmp_path / "backups"
     back_up(reader, "scans/s0", directory)
-    reader.run("snapshot", "hold", "scans/s1", "vault")
+    [hold] = reader.run_json("snapshot", "list", "scans")[0]["holds"]
+    reader.run("snapshot", "hold", "scans/s1", hold)
     command = reader.make_command("backup", "create", "scans/s2", "--directory", directory)
     with (directory / "evac-backup.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)

@@ -72,8 +72,9 @@ def test_dead_processes_are_named_until_they_return_or_are_forgotten(start_clust
     assert cluster.get_process("etcd-2")["address"] in checks["etcd_member_down"]["message"]
     assert "1 of 3 controllers are down: controller-2" in checks["controller_down"]["message"]
     assert "1 of 2 gateways are down: gateway-1" in checks["gateway_down"]["message"]
-    down_roles = [row["role"] for row in cluster.run_json("process", "list") if not row["up"]]
-    assert down_roles == ["controller", "etcd", "gateway"]
+    # Another controller can answer, which counts the 5 s from its own reports.
+    wait_until(lambda: [row["role"] for row in cluster.run_json("process", "list")
+                        if not row["up"]] == ["controller", "etcd", "gateway"], "three down roles")
     assert "is not ready" in cluster.run(
         "status", "--wait", "--timeout", "1s", expected_status=1).stderr
 

@@ -8,6 +8,19 @@ from snapshot_data import get_error, list_snapshot_names, wait_for_release, writ
 from volume_data import assert_contents, create_filled_volume
 
 
+def test_policies_of_a_volume_share_the_maximum_of_snapshots(module_cluster):
+    cluster = module_cluster
+    cluster.create_volume("retained", MIB)
+    policy = ["snapshot", "policy", "set", "retained"]
+    cluster.run(*policy, "hourly", "--every", "1h", "--keep", "8d")
+    daily = [*policy, "daily", "--every", "1d", "--keep"]
+    assert "snapshot_count=257" in get_error(cluster, *daily, "1d", "--lock", "63d")
+    cluster.run(*daily, "62d")
+    cluster.run(*daily, "61d")
+    for name in ("hourly", "daily"):
+        cluster.run("snapshot", "policy", "remove", "retained", name)
+
+
 def test_policy_creates_and_expires_snapshots_and_keeps_the_newest(module_cluster):
     cluster = module_cluster
     cluster.create_volume("scheduled", MIB)

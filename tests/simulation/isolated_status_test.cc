@@ -51,6 +51,40 @@ TEST_F(IsolatedStatusTest, LateHeartbeatBesideAnOfflineServerIsNoSecondFault) {
   });
 }
 
+TEST_F(IsolatedStatusTest, AnswersWhileHeartbeatsAreAlwaysLate) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    // A running server sends one heartbeat between its pauses.
+    const auto pause_server = [](Machine& server, Duration delay) -> Task<void> {
+      for (co_await sleep_for(delay);; co_await sleep_for(50ms)) {
+        server.pause_process();
+        co_await sleep_for(950ms);
+        server.resume_process();
+      }
+    };
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    get_server(entry.current[1]).stop_process(StopKind::kill);
+    TaskScope pauses;
+    Duration delay{};
+    for (const auto& [id, disk] : map.get_disks()) {
+      if (id != entry.current[0] && id != entry.current[1])
+        pauses.spawn(pause_server(get_server(id), delay += 250ms));
+    }
+    co_await sleep_for(3 * kHeartbeatTimeout);
+    std::set<CheckSeverity> severities;
+    for (const TimePoint end = get_now() + 3s; get_now() < end; co_await sleep_for(50ms)) {
+      const auto status = EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{}));
+      EXPECT_EQ(status.min_copies, 1);
+      for (const HealthCheck& check : status.checks) {
+        if (check.code == "late_heartbeats") severities.insert(check.severity);
+      }
+    }
+    // It is `degraded` while the late servers include that of the last copy.
+    EXPECT_EQ(severities, (std::set{CheckSeverity::info, CheckSeverity::degraded}));
+    co_return {};
+  });
+}
+
 TEST_F(IsolatedStatusTest, LeaderWithPacketLossReportsNoMissingCopies) {
   // Each of the 100 trials takes at least 10 s.
   script_timeout = 30min;

@@ -49,5 +49,25 @@ TEST_F(MaintenanceSpaceTest, RefusesOutageIfSubstitutesOfReservedExtentsDoNotFit
   });
 }
 
+/// rack-0 has three servers, and rack-1 and rack-2 have two each.
+class MaintenanceRackTest : public ScriptedClusterTest {
+ protected:
+  MaintenanceRackTest() : ScriptedClusterTest({.server_count = 7, .rack_count = 3}) {}
+};
+
+TEST_F(MaintenanceRackTest, RefusesOutageThatLeavesOneOfThreeRacks) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    for (const size_t index : {1, 4}) cluster.get_servers()[index].stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    const auto assessment =
+        EVAC_CO_TRY(co_await client.get_controllers().call(StartMaintenanceRequest{
+            .targets = {{MaintenanceScope::rack, "rack-2"}}, .duration = 1min}));
+    EXPECT_EQ(assessment.hazards,
+              std::vector<std::string>{
+                  "writes would wait, because they need 2 racks and only rack-0 would remain"});
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::maintenance_test

@@ -13,6 +13,8 @@ constexpr uint64_t kMapSilenceTicks = 10;
 /// A tick that is this late shows that the process was paused, so shards may have disconnected.
 constexpr Duration kPauseThreshold = kResponsiveTimeout;
 constexpr Duration kAssessmentInterval = 1s;
+/// A client that retries can miss a shorter time without unconfirmed absences.
+constexpr uint64_t kUnconfirmedGapTicks = 10;
 constexpr size_t kDisksPerRound = 512;
 /// The longest delay of a ControllerClient after an overload.
 constexpr Duration kRegistrationRetryDelay = 3s;
@@ -35,6 +37,9 @@ Task<void> Fleet::run() {
     ledger_.expire_reservations();
     if (get_now() > tick_time + kPauseThreshold || !cache_.is_loaded()) warm_up_start_tick_ = tick_;
     detector_.record_tick(*this, disks_, cache_.get_state().get_settings().grace_period);
+    if (count_unconfirmed_absences() == 0) continue;
+    if (tick_ - std::exchange(last_unconfirmed_tick_, tick_) > kUnconfirmedGapTicks)
+      first_unconfirmed_tick_ = tick_;
   }
 }
 
@@ -224,6 +229,18 @@ size_t Fleet::count_unconfirmed_absences() const {
     if (disk.record.is_online() && !is_responsive(disk)) server_numbers.insert(disk.server_number);
   }
   return server_numbers.size();
+}
+
+bool Fleet::has_lasting_unconfirmed_absences() const {
+  return tick_ - last_unconfirmed_tick_ <= kUnconfirmedGapTicks &&
+         (last_unconfirmed_tick_ - first_unconfirmed_tick_) * kTickInterval >=
+             kIsolatedHeartbeatTimeout;
+}
+
+bool Fleet::is_late(const FleetDisk& disk) const {
+  return disk.record.is_online() && !is_responsive(disk) && disk.session->peer &&
+         disk.session->peer->is_connected && get_silence(disk) < kIsolatedHeartbeatTimeout &&
+         !disk.report.has_failed && !disk.report.statistics.is_stalled();
 }
 
 Error Fleet::describe_missing_heartbeats() const {

@@ -97,7 +97,9 @@ Task<void> assess_copies(const ControllerState& controller, const Outage& reques
   }
 }
 
-void assess_placement(const Fleet& fleet, const Outage& outage, Assessment& assessment) {
+void assess_placement(const ControllerState& controller, const Outage& outage,
+                      Assessment& assessment) {
+  const Fleet& fleet = controller.fleet;
   // Extents are created and moved until the servers stop, and only racks keep their copies apart.
   if (outage.racks.size() > 1 ||
       (outage.servers.size() > 1 && !fleet.get_domains().has_three_racks_per_class())) {
@@ -107,10 +109,18 @@ void assess_placement(const Fleet& fleet, const Outage& outage, Assessment& asse
                     format_names(outage.servers)));
   }
   std::set<uint32_t> writable_servers;
+  Names writable_racks;
   for (const FleetDisk& disk : fleet.get_disks()) {
     if (fleet.is_writable(disk) && !outage.disks.contains(disk.record.id)) {
       writable_servers.insert(disk.server_number);
+      writable_racks.insert(disk.record.rack);
     }
+  }
+  if (writable_racks.size() == 1 &&
+      Placement(fleet, controller.get_map()).needs_two_racks(/*is_for_space=*/false)) {
+    assessment.hazards.push_back(
+        fmt::format("writes would wait, because they need 2 racks and only {} would remain",
+                    format_names(writable_racks)));
   }
   if (writable_servers.size() >= kReplicaCount) return;
   assessment.hazards.push_back(
@@ -281,7 +291,7 @@ Task<Assessment> assess_stop(ControllerState& controller, const StartMaintenance
   co_await assess_host_spellings(controller.get_map(), request, requested, assessment);
   if (requested.disks.empty()) co_return assessment;
   co_await assess_copies(controller, requested, outage, assessment);
-  assess_placement(controller.fleet, outage, assessment);
+  assess_placement(controller, outage, assessment);
   co_await assess_reservations(controller, outage, assessment);
   co_return assessment;
 }

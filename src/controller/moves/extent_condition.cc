@@ -204,14 +204,15 @@ bool is_extent_awaited(const Fleet& fleet, const MapState& state, ExtentId exten
   return awaits_sweep(state, extent.volume) || awaits_floor(fleet, entry);
 }
 
-uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry) {
+uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry,
+                      bool includes_late_disks) {
   size_t count = kReplicaCount;
   for (const ReplicaSet& disks : entry.get_copy_sets()) {
     boost::container::small_vector<uint32_t, kReplicaCount> servers;
     for (const DiskId id : disks) {
       const FleetDisk& disk = fleet.get_disk(id);
-      if (fleet.is_readable(disk) && !disk.is_degraded(extent) &&
-          std::ranges::count(servers, disk.server_number) == 0) {
+      if ((fleet.is_readable(disk) || (includes_late_disks && fleet.is_late(disk))) &&
+          !disk.is_degraded(extent) && std::ranges::count(servers, disk.server_number) == 0) {
         servers.push_back(disk.server_number);
       }
     }

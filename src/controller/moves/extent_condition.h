@@ -38,8 +38,9 @@ struct Urgency {
 };
 
 /// Returns the lowest number of available, verified and intact copies of any acknowledged write.
-/// The copies on one server count as one.
-uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry);
+/// The copies on one server count as one. See Fleet::is_late for the late disks.
+uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry,
+                      bool includes_late_disks = false);
 
 /// Returns the former holders of extents with fewer than three intact copies. Each can have the
 /// last copy of a block.

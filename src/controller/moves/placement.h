@@ -126,6 +126,8 @@ class Placement {
   bool is_unreachable(DiskId disk) const;
   /// True if two of `disks` are in one server, which happens when a disk is moved.
   bool has_shared_server(const ReplicaSet& disks) const;
+  /// With two racks, the outage of one needs write sets in the other, but a lack of space does not.
+  bool needs_two_racks(bool is_for_space) const;
 
  private:
   struct Search {
@@ -152,8 +154,6 @@ class Placement {
 
   bool shares_server(const DiskList& chosen, DiskId disk) const;
   bool is_in_one_rack(const ReplicaSet& disks) const;
-  /// With two racks, the outage of one needs write sets in the other, but a lack of space does not.
-  bool needs_two_racks(bool is_for_space) const;
   /// False if `disk` would share a server with `chosen`, or complete a set that `search` rules out.
   bool can_join(const DiskList& chosen, DiskId disk, const Search& search) const;
   /// Returns the size of the new extent of `search`, if it has one.

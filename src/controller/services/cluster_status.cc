@@ -7,6 +7,7 @@
 #include "controller/fleet/capacity_forecast.h"
 #include "controller/moves/extent_condition.h"
 #include "controller/moves/placement.h"
+#include "controller/name_list.h"
 #include "controller/services/awaited_disks.h"
 #include "controller/services/class_status.h"
 #include "controller/services/flash_status.h"
@@ -14,6 +15,7 @@
 #include "controller/services/log_dependents.h"
 #include "controller/services/missing_logs.h"
 #include "controller/services/placement_status.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
@@ -48,6 +50,19 @@ class ExtentBitmap {
   boost::unordered_flat_map<ExtentId, std::bitset<kEntriesPerPage>> pages_;
 };
 
+/// `heard_min_copies` is `min_copies` without the late disks.
+void check_late_servers(const std::set<std::string>& servers, uint32_t heard_min_copies,
+                        ClusterStatus& status) {
+  if (servers.empty()) return;
+  const bool can_be_critical = heard_min_copies < std::min<uint32_t>(status.min_copies, kMajority);
+  status.checks.push_back(
+      {"late_heartbeats", can_be_critical ? CheckSeverity::degraded : CheckSeverity::info,
+       fmt::format("The copies on these servers are counted but unconfirmed, because their "
+                   "heartbeats are late: {}. Without them, min_copies={}",
+                   summarize_names({servers.begin(), servers.end()}), heard_min_copies),
+       "Check their CPU load and their network."});
+}
+
 /// Visits the extents of the disks that can make one degraded or at risk. With many such extents,
 /// the counts span several revisions.
 Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
@@ -62,11 +77,16 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
   ExtentNumberSet failing;
   ExtentNumberSet at_risk;
   AwaitedDisks awaited_disks(fleet);
+  const bool includes_late_disks = must_answer_unconfirmed(controller);
+  std::set<std::string> late_servers;
+  uint32_t heard_min_copies = status.min_copies;
   const auto count_degraded = [&](ExtentId extent) {
     if (visited.insert_extent(extent) == 0) return;
     const FoundEntry entry = state.find_entry(extent);
     if (entry == nullptr) return;
-    const uint32_t copy_count = count_copies(fleet, extent, *entry);
+    const uint32_t copy_count = count_copies(fleet, extent, *entry, includes_late_disks);
+    heard_min_copies = std::min(
+        heard_min_copies, includes_late_disks ? count_copies(fleet, extent, *entry) : copy_count);
     status.min_copies = std::min(status.min_copies, copy_count);
     if (copy_count < kMajority) awaited_disks.add_extent(extent, *entry);
     if (copy_count < kReplicaCount && !Placement(fleet, state).has_shared_server(entry->current)) {
@@ -94,6 +114,7 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
     const bool is_wholly_degraded =
         !fleet.is_readable(disk) || report.degraded_extent_count > report.degraded_extents.size();
     const bool is_failing = disk.record.is_flagged() || disk.record.is_lost();
+    if (includes_late_disks && fleet.is_late(disk)) late_servers.insert(disk.record.server);
     size_t step_count = 1 + report.degraded_extents.size();
     std::ranges::for_each(report.degraded_extents, count_degraded);
     if (is_wholly_degraded) {
@@ -105,6 +126,7 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
     if (slicer.add_steps(step_count)) co_await yield_round();
   }
   awaited_disks.add_check(state, status.checks);
+  check_late_servers(late_servers, heard_min_copies, status);
 }
 
 /// True if this controller and a live leader each miss a disk that the other hears, as in a partial
@@ -121,6 +143,17 @@ bool is_view_disjoint(const ControllerState& controller) {
 
 }  // namespace
 
+bool must_answer_unconfirmed(const ControllerState& controller) {
+  const Fleet& fleet = controller.fleet;
+  if (!fleet.has_lasting_unconfirmed_absences()) return false;
+  const std::optional<LeaderRecord>& leader = controller.get_map().get_leader();
+  // Any other controller can be cut off from a server that the leader hears.
+  return (leader && leader->name == controller.name) ||
+         std::ranges::none_of(fleet.get_disks(), [&](const FleetDisk& disk) {
+           return disk.record.is_online() && fleet.get_silence(disk) >= kIsolatedHeartbeatTimeout;
+         });
+}
+
 Task<Result<bool>> prepare_fleet_read(ControllerState& controller, bool allows_outdated_map) {
   bool is_current = true;
   if (allows_outdated_map) {
@@ -132,8 +165,10 @@ Task<Result<bool>> prepare_fleet_read(ControllerState& controller, bool allows_o
   if (controller.get_map().is_upgrade_pending() && controller.fleet.is_warmed_up()) {
     co_return is_current;
   }
-  if (controller.fleet.has_all_heartbeats() && controller.fleet.count_unconfirmed_absences() <= 1 &&
-      !is_view_disjoint(controller))
+  const bool is_confirmed =
+      controller.fleet.count_unconfirmed_absences() <= 1 && !is_view_disjoint(controller);
+  if (controller.fleet.has_all_heartbeats() &&
+      (is_confirmed || must_answer_unconfirmed(controller)))
     co_return is_current;
   co_return std::unexpected(controller.fleet.describe_missing_heartbeats());
 }

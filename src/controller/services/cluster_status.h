@@ -5,6 +5,10 @@
 
 namespace evac {
 
+/// True if neither waiting nor another controller would confirm the absent servers. The status then
+/// counts the copies of late servers, and names them.
+bool must_answer_unconfirmed(const ControllerState& controller);
+
 /// ControllerState::prepare_read, for a request that also needs the shards' heartbeats. Returns
 /// whether the map is current.
 Task<Result<bool>> prepare_fleet_read(ControllerState& controller,

@@ -46,9 +46,10 @@ Task<Result<ClusterStatus>> StatusService::get_status(const GetStatusRequest& re
   co_await yield_round();
   if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
   const bool was_unconfirmed = controller_.fleet.count_unconfirmed_absences() > 0;
+  const bool must_answer = must_answer_unconfirmed(controller_);
   ClusterStatus status = co_await compute_status(controller_);
   // Beside one real fault, a late heartbeat would otherwise make the status critical.
-  if (status.min_copies < kMajority &&
+  if (status.min_copies < kMajority && !must_answer &&
       (was_unconfirmed || controller_.fleet.count_unconfirmed_absences() > 0)) {
     co_return std::unexpected(controller_.fleet.describe_missing_heartbeats());
   }

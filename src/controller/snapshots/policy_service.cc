@@ -26,17 +26,21 @@ Result<void> validate_policy(const SetSnapshotPolicyRequest& request) {
                       format_exact_duration(request.period),
                       format_exact_duration(kMinimumPolicyPeriod));
   }
-  const Duration lifetime = std::max(request.options.keep_duration, request.options.lock_duration);
-  if (request.options.keep_duration > 0s &&
-      std::cmp_less(lifetime / request.period, kMaximumBoundaryCount)) {
-    return {};
-  }
+  if (request.options.keep_duration > 0s) return {};
   return make_error(ErrorCode::invalid_argument,
-                    "a snapshot every {} that stays for {} would exceed the maximum of {} "
-                    "snapshots; combine a frequent, short policy with a rare, long one",
-                    format_exact_duration(request.period),
-                    lifetime > 0s ? format_exact_duration(lifetime) : "ever",
-                    kMaximumBoundaryCount);
+                    "a snapshot every {} that never expires would exceed the maximum of {} "
+                    "snapshots",
+                    format_exact_duration(request.period), kMaximumBoundaryCount);
+}
+
+/// Returns the most snapshots that `policies` keep at one time.
+uint64_t count_scheduled_snapshots(const std::vector<SnapshotPolicy>& policies) {
+  uint64_t count = 0;
+  for (const SnapshotPolicy& policy : policies) {
+    const Duration lifetime = std::max(policy.options.keep_duration, policy.options.lock_duration);
+    count += lifetime / policy.period + 1;
+  }
+  return count;
 }
 
 Result<void> apply_policy(VolumeRecord& volume, const SetSnapshotPolicyRequest& request) {
@@ -52,6 +56,7 @@ Result<void> apply_policy(VolumeRecord& volume, const SetSnapshotPolicyRequest& 
     return {};
   }
   EVAC_TRY(check_snapshot_support(volume, request.options));
+  const uint64_t former_count = count_scheduled_snapshots(policies);
   if (policy == policies.end()) {
     if (policies.size() >= kMaximumPolicyCount) {
       return make_error(ErrorCode::invalid_argument, "volume '{}' has the maximum of {} policies",
@@ -63,7 +68,13 @@ Result<void> apply_policy(VolumeRecord& volume, const SetSnapshotPolicyRequest& 
     policy->start_time = get_wall_time();
   }
   policy->options = request.options;
-  return {};
+  // The policies of release 0.4 can exceed the maximum, and are then shortened one at a time.
+  const uint64_t count = count_scheduled_snapshots(policies);
+  if (count <= std::max<uint64_t>(kMaximumBoundaryCount, former_count)) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the policies of volume '{}' would keep snapshot_count={} together, which "
+                    "exceeds the maximum of {}; keep the frequent snapshots for a shorter time",
+                    volume.name, count, kMaximumBoundaryCount);
 }
 
 /// Returns the volumes in the trash that return to `group` when they are restored.

@@ -5,6 +5,7 @@
 #include "controller/snapshots/snapshot_creator.h"
 #include "controller/snapshots/snapshot_update.h"
 #include "map/cluster_time.h"
+#include "map/hold_name.h"
 #include "map/snapshots.h"
 #include "protocol/access.h"
 #include "protocol/session_concealment.h"
@@ -15,20 +16,32 @@ namespace {
 
 /// An incremental transfer holds its base and its snapshot.
 constexpr size_t kRestrictedHoldsPerVolume = 2;
+/// For example, a mirror and three backup directories.
+constexpr size_t kRestrictedHoldNamesPerVolume = 4;
 
 std::string get_required_hold(const RpcPeer& peer) {
   return is_restricted(peer.identity) ? peer.identity->name : "";
 }
 
 Result<void> check_hold_count(const VolumeRecord& volume, const std::string& hold) {
-  const size_t hold_count = std::ranges::count_if(
-      volume.snapshots.records,
-      [&](const SnapshotRecord& snapshot) { return std::ranges::count(snapshot.holds, hold) > 0; });
-  if (hold_count <= kRestrictedHoldsPerVolume) return {};
+  const std::string_view name = remove_hold_label(hold);
+  std::map<std::string_view, size_t> counts;
+  for (const SnapshotRecord& snapshot : volume.snapshots.records) {
+    for (const std::string& other : snapshot.holds) {
+      if (remove_hold_label(other) == name) ++counts[other];
+    }
+  }
+  if (counts.size() > kRestrictedHoldNamesPerVolume) {
+    return make_error(ErrorCode::permission_denied,
+                      "permission denied: the certificate of name={} already uses {} other holds "
+                      "on volume '{}'; release one first",
+                      name, kRestrictedHoldNamesPerVolume, volume.name);
+  }
+  if (counts[hold] <= kRestrictedHoldsPerVolume) return {};
   return make_error(ErrorCode::permission_denied,
                     "permission denied: the certificate of name={} already holds {} snapshots of "
-                    "volume '{}'; release one first",
-                    hold, kRestrictedHoldsPerVolume, volume.name);
+                    "volume '{}' with hold={}; release one first",
+                    name, kRestrictedHoldsPerVolume, volume.name, hold);
 }
 
 }  // namespace
@@ -53,6 +66,7 @@ Task<Result<ListSnapshotsRequest::Response>> SnapshotService::list_snapshots(
   const MapState& state = controller_.get_map();
   ListSnapshotsRequest::Response response{
       {}, state.get_cluster()->id, get_retention_time(state), get_required_hold(*peer)};
+  response.allows_hold_labels = true;
   const auto is_permitted = [&](const VolumeRecord& volume) {
     return check_volume_access(peer->identity, volume.name).has_value();
   };
@@ -132,10 +146,10 @@ Task<Result<EmptyResponse>> SnapshotService::lock_snapshots(const LockSnapshotsR
 Task<Result<EmptyResponse>> SnapshotService::hold_snapshots(const HoldSnapshotsRequest& request,
                                                             const RpcServer::Peer& peer) {
   const std::string required_hold = get_required_hold(*peer);
-  if (!required_hold.empty() && request.hold != required_hold) {
+  if (!required_hold.empty() && remove_hold_label(request.hold) != required_hold) {
     co_return make_error(ErrorCode::permission_denied,
                          "permission denied: the certificate of name={0} can use only the hold "
-                         "'{0}'",
+                         "'{0}', or 'LABEL@{0}'",
                          required_hold);
   }
   co_return co_await edit_snapshots(

@@ -139,11 +139,14 @@ std::optional<uint64_t> find_used_endurance(const Json& root) {
   if (auto percent = find_count(root, {"nvme_smart_health_information_log", "percentage_used"}))
     return percent;
   if (auto percent = find_count(root, {"scsi_percentage_used_endurance_indicator"})) return percent;
+  constexpr uint64_t kRisingWearAttributeId = 230;
   // The normalized value of each of these attributes falls from 100.
   constexpr std::array kNames = {"Media_Wearout_Indicator", "Percent_Lifetime_Remain",
                                  "SSD_Life_Left", "Wear_Leveling_Count"};
   for (const Json& attribute : find_ata_attributes(root)) {
     if (std::ranges::count(kNames, find_text(attribute, {"name"})) == 0) continue;
+    // WD gives the first name to an attribute that rises from 0, in an undocumented unit.
+    if (find_count(attribute, {"id"}) == kRisingWearAttributeId) continue;
     // A drive that keeps only the raw value has 0 here.
     const uint64_t value = find_count(attribute, {"value"}).value_or(0);
     if (value > 0 && value <= 100) return 100 - value;
@@ -189,13 +192,24 @@ std::optional<uint64_t> count_failed_self_tests(const Json& root) {
 }
 
 void read_farm_fields(const Json& root, HealthSample& sample) {
-  const Json& page = find_value(root, {"seagate_farm_log", "page_3_error_statistics"});
-  sample.farm_reallocated_sectors = find_count(page, {"number_of_reallocated_sectors"});
-  for (const char* key :
-       {"number_of_unrecoverable_read_errors", "number_of_unrecoverable_write_errors"}) {
-    if (const auto count = find_count(page, {key})) {
-      sample.farm_unrecoverable_errors = sample.farm_unrecoverable_errors.value_or(0) + *count;
-    }
+  const auto add_count = [](auto& sum, const Json& page, const std::string& key) {
+    const std::optional<uint64_t> count = find_count(page, {key.c_str()});
+    if (count) sum = sum.value_or(0) + *count;
+    return count.has_value();
+  };
+  const Json& log = find_value(root, {"seagate_farm_log"});
+  const Json& ata_errors = find_value(log, {"page_3_error_statistics"});
+  const Json& sas_errors = find_value(log, {"error_statistics"});
+  for (const std::string key : {"unrecoverable_read_errors", "unrecoverable_write_errors"}) {
+    add_count(sample.farm_unrecoverable_errors, ata_errors, "number_of_" + key);
+    add_count(sample.farm_unrecoverable_errors, sas_errors, key);
+  }
+  add_count(sample.farm_reallocated_sectors, ata_errors, "number_of_reallocated_sectors");
+  // A SAS drive has one count for each head.
+  const Json& heads = find_value(log, {"head_information"});
+  for (size_t head = 0; add_count(sample.farm_reallocated_sectors, heads,
+                                  fmt::format("number_of_reallocated_sectors_{}", head));) {
+    ++head;
   }
 }
 

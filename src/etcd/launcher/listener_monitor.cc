@@ -20,7 +20,7 @@ Task<Result<HttpResponse>> request_version(HttpClient& client) {
   co_return co_await client.fetch({.target = "/version"});
 }
 
-/// Keeps a connection to one port of the member open, and counts its responses.
+/// Keeps a connection to one port of a member open, and counts its responses.
 struct PortPoller {
   /// etcd closes a peer connection after 5 idle seconds.
   Task<void> poll_port(Network& network) {
@@ -77,24 +77,36 @@ Task<bool> has_listener_failed(MonitorNetworks networks, const PortPoller& port,
   co_return is_pending;
 }
 
-/// Without a quorum of them, a restarted member would wait, and the map would be unavailable.
-Task<bool> are_peers_responsive(Network& network, const EtcdMemberOptions& options) {
+/// Without a quorum of them, a restarted member would wait, and the map would be unavailable. A
+/// peer that answers only on the open connection of its poller has a failed listener too. It
+/// counts, because it then restarts as well, and the launchers compare their logs.
+Task<bool> are_peers_responsive(Network& network, const EtcdMemberOptions& options,
+                                const std::vector<PortPoller>& peer_ports) {
   const std::vector<EtcdMemberAddresses> members =
       options.reload_members ? options.reload_members().value_or(options.members) : options.members;
   size_t responsive_count = 0;
   for (const EtcdMemberAddresses& member : members) {
     if (member.name == options.name) continue;
+    const auto poller = std::ranges::find(peer_ports, member.peer_address, &PortPoller::address);
+    const auto count_responses = [&] {
+      return poller != peer_ports.end() ? poller->response_count : 0;
+    };
+    const size_t former_count = count_responses();
     HttpClient peer(network, member.peer_address);
-    if (co_await run_with_timeout(kPeerTimeout, request_version(peer))) ++responsive_count;
+    if (co_await run_with_timeout(kPeerTimeout, request_version(peer)) ||
+        count_responses() >= former_count + kSuspicionResponseCount) {
+      ++responsive_count;
+    }
   }
   co_return responsive_count >= get_etcd_quorum(members.size());
 }
 
 Task<std::string> monitor_listener(MonitorNetworks networks, const EtcdMemberOptions& options,
-                                   const PortPoller& port, const PortPoller& other) {
+                                   const PortPoller& port, const PortPoller& other,
+                                   const std::vector<PortPoller>& peer_ports) {
   for (;; co_await sleep_for(kProbeInterval)) {
     if (!co_await has_listener_failed(networks, port, other)) continue;
-    if (co_await are_peers_responsive(networks.tls, options)) co_return port.address;
+    if (co_await are_peers_responsive(networks.tls, options, peer_ports)) co_return port.address;
     log_message(LogLevel::error,
                 "etcd accepts no connection at address={}, and is restarted once a quorum of other "
                 "members answers on its peer ports",
@@ -108,12 +120,17 @@ Task<std::string> wait_for_failed_listener(MonitorNetworks networks,
                                            const EtcdMemberOptions& options) {
   PortPoller client_port{options.listen_client_address};
   PortPoller peer_port{options.listen_peer_address};
+  std::vector<PortPoller> peer_ports;
+  for (const EtcdMemberAddresses& member : options.members) {
+    if (member.name != options.name) peer_ports.push_back({member.peer_address});
+  }
   TaskScope pollers;
+  for (PortPoller& port : peer_ports) pollers.spawn(port.poll_port(networks.tls));
   pollers.spawn(client_port.poll_port(networks.tls));
   pollers.spawn(peer_port.poll_port(networks.tls));
   std::vector<Task<std::string>> monitors;
-  monitors.push_back(monitor_listener(networks, options, client_port, peer_port));
-  monitors.push_back(monitor_listener(networks, options, peer_port, client_port));
+  monitors.push_back(monitor_listener(networks, options, client_port, peer_port, peer_ports));
+  monitors.push_back(monitor_listener(networks, options, peer_port, client_port, peer_ports));
   co_return co_await wait_for_first(std::move(monitors));
 }
 

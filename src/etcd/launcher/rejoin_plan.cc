@@ -91,6 +91,17 @@ RejoinStep plan_rejoin_step(const RejoinEvidence& evidence) {
   return {Action::mark_for_removal, *own};
 }
 
+std::optional<std::vector<MemberEntry>> find_fourth_voter_view(RejoinEvidence evidence) {
+  const auto peer = std::ranges::find_if(
+      evidence.peers, [](const PeerState& state) { return state.running_view.has_value(); });
+  if (peer == evidence.peers.end() || evidence.added_id == 0) return std::nullopt;
+  evidence.members = *peer->running_view;
+  evidence.idle_duration = kFifthVoterTimeout;
+  if (!has_four_voters(evidence) || plan_rejoin_step(evidence).action != Action::start)
+    return std::nullopt;
+  return evidence.members;
+}
+
 bool can_reach_quorum(const RejoinEvidence& evidence) {
   const size_t running_count = std::ranges::count_if(evidence.peers, [&](const PeerState& peer) {
     return peer.running_view && find_member(evidence, peer.peer_url) != nullptr;

@@ -38,4 +38,10 @@ RejoinStep plan_rejoin_step(const RejoinEvidence& evidence);
 /// could not start otherwise, and a fourth voter would stop the cluster.
 bool can_reach_quorum(const RejoinEvidence& evidence);
 
+/// For a launcher that can commit nothing. Returns the members that all running peers list, if it
+/// has added the fourth of them. It can then start, and restores the quorum that its addition has
+/// taken from two of three members. Only a growth has a fourth new voter, and no launcher starts
+/// because it is ahead of that one; see `decide_start`.
+std::optional<std::vector<MemberEntry>> find_fourth_voter_view(RejoinEvidence evidence);
+
 }  // namespace evac

@@ -134,7 +134,12 @@ class StartGuard {
     for (TimePoint change_time;; co_await sleep_for(kPollInterval)) {
       Result<Membership::Status> status = co_await membership_.read_members();
       do_peers_have_quorum_ = status.has_value();
-      if (!status) continue;
+      if (!status) {
+        const auto members = find_fourth_voter_view(rejoin);
+        if (!members) continue;
+        rejoin.members = *members;
+        co_return prepare_join(rejoin);
+      }
       // The reports are older than the entry that has just been committed.
       for (PeerState& peer : evidence_.peers) peer.report.reset();
       if (MemberEntry* predecessor =

@@ -20,6 +20,13 @@ Result<std::vector<BackupManifest>> list_full_backups(const std::filesystem::pat
 
 }  // namespace
 
+Result<uint64_t> find_chain_generation(const std::filesystem::path& directory) {
+  uint64_t generation = 0;
+  for (const BackupManifest& full : EVAC_TRY(list_full_backups(directory)))
+    generation = std::max(generation, full.chain_generation.value_or(0));
+  return generation;
+}
+
 Result<BackupBase> choose_backup_base(const std::filesystem::path& directory,
                                       const VolumeRecord& volume,
                                       std::span<const SnapshotRecord> snapshots,
@@ -37,6 +44,9 @@ Result<BackupBase> choose_backup_base(const std::filesystem::path& directory,
                                      : full.volume == volume.name || full.volume == root.volume;
     const bool is_relevant = limit ? *limit <= candidates.back().limit : has_same_volume;
     if (!is_relevant || full.uuid == root.uuid) return false;
+    const uint64_t root_generation = root.chain_generation.value_or(0);
+    if (full.chain_generation && *full.chain_generation != root_generation)
+      return *full.chain_generation > root_generation;
     const std::optional<Layer> root_limit = find_limit(root);
     return limit && root_limit ? *limit > *root_limit : full.creation_time >= root.creation_time;
   };

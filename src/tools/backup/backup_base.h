@@ -18,6 +18,9 @@ struct BackupBase {
   std::vector<std::string> warnings;
 };
 
+/// Returns the highest BackupManifest::chain_generation in `directory`, or 0.
+Result<uint64_t> find_chain_generation(const std::filesystem::path& directory);
+
 /// Returns the newest of the `candidates` that has a complete chain in `directory`, unless a later
 /// full backup of the volume has ended that chain, or the chain has the maximum length.
 /// `snapshots` are all ready ones of `volume`, oldest first. `candidates` are consecutive ones

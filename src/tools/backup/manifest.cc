@@ -37,6 +37,9 @@ Result<BackupManifest> convert_manifest(const nlohmann::json& document) {
   if (const auto id = document.find("volume_creation_id"); id != document.end()) {
     manifest.volume_creation_id = EVAC_TRY(parse_manifest_uuid(*id));
   }
+  if (const auto generation = document.find("chain_generation"); generation != document.end()) {
+    manifest.chain_generation = generation->get<uint64_t>();
+  }
   for (const nlohmann::json& checksum : document.at("xxh3")) {
     // A malformed checksum stays 0, which no chunk has.
     const auto& text = checksum.get_ref<const std::string&>();
@@ -96,6 +99,7 @@ Result<void> store_pending_manifest(const std::filesystem::path& backup_path,
                                      {"chunk_bytes", kBackupChunkSize}};
   if (manifest.base_uuid) document["base_uuid"] = fmt::format("{}", *manifest.base_uuid);
   document["volume_creation_id"] = fmt::format("{}", manifest.volume_creation_id);
+  if (manifest.chain_generation) document["chain_generation"] = *manifest.chain_generation;
   for (const uint64_t checksum : manifest.checksums) {
     document["xxh3"].push_back(fmt::format("{:016x}", checksum));
   }

@@ -26,6 +26,9 @@ struct BackupManifest {
   std::vector<uint64_t> checksums;
   /// VolumeRecord::creation_id, which tells volumes of one name apart. Zero if it is unknown.
   Uuid volume_creation_id;
+  /// Of a full backup: each `--full` raises it within its directory, whatever the order of the
+  /// snapshots. Absent up to release 0.4.
+  std::optional<uint64_t> chain_generation;
 };
 
 std::string make_backup_name(Uuid uuid);

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "client/snapshot_holder.h"
+#include "map/hold_name.h"
 #include "tools/backup/backup_base.h"
 #include "tools/backup/backup_reader.h"
 #include "tools/backup/backup_writer.h"
@@ -35,13 +36,39 @@ Task<std::optional<BackupManifest>> find_intact_backup(std::filesystem::path pat
   co_return verification.errors.empty() ? std::optional(chain->front().manifest) : std::nullopt;
 }
 
-/// Each directory has its own chain, and so its own hold, unless the certificate dictates the name.
+/// Each directory has its own chain, and so its own hold.
 std::string make_hold_name(const FoundSnapshot& found, const std::string& directory) {
-  if (!found.required_hold.empty()) return found.required_hold;
   std::error_code absence;
-  return fmt::format(
+  const std::string label = fmt::format(
       "backup-{:08x}",
       compute_crc32c(to_bytes(std::filesystem::canonical(directory, absence).string())));
+  if (found.required_hold.empty()) return label;
+  return found.allows_hold_labels ? label + kHoldLabelSeparator + found.required_hold
+                                  : found.required_hold;
+}
+
+/// Up to release 0.4, a certificate held the base under its own name. Moves that hold to `hold`,
+/// unless `hold` is in use already. Returns true if it has done so.
+Result<bool> label_former_hold(ClusterSession& session, const FoundSnapshot& found,
+                               const std::string& directory) {
+  const std::string hold = make_hold_name(found, directory);
+  const std::vector<SnapshotRecord> snapshots = list_ready_snapshots(found.volume);
+  bool is_moved = false;
+  for (const SnapshotRecord& snapshot : snapshots) {
+    if (std::ranges::count(snapshot.holds, hold) > 0) return false;
+  }
+  for (const SnapshotRecord& snapshot : snapshots) {
+    const auto path = std::filesystem::path(directory) / make_backup_name(snapshot.uuid);
+    if (std::error_code absence; std::ranges::count(snapshot.holds, found.required_hold) == 0 ||
+                                 !std::filesystem::exists(path, absence)) {
+      continue;
+    }
+    const std::vector<SnapshotReference> references = {{found.volume.id, snapshot.uuid}};
+    EVAC_TRY(session.call_controller(HoldSnapshotsRequest{references, hold}));
+    EVAC_TRY(session.call_controller(HoldSnapshotsRequest{references, found.required_hold, true}));
+    is_moved = true;
+  }
+  return is_moved;
 }
 
 /// Other commands can wait with holds of the same name, so those stay unless the certificate has
@@ -74,6 +101,8 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
       }));
   // The former holder of the lock can have moved the hold.
   FoundSnapshot found = EVAC_TRY(fetch_snapshot(session, options.source));
+  if (EVAC_TRY(label_former_hold(session, found, options.directory)))
+    found = EVAC_TRY(fetch_snapshot(session, options.source));
   found.snapshot = EVAC_TRY(find_ready_snapshot(found.volume, uuid));
   const SnapshotRecord& snapshot = found.snapshot;
   const std::filesystem::path path =
@@ -104,6 +133,11 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
       // The damage of an existing backup can be in its base.
       if (std::error_code absence; !options.is_full && !std::filesystem::exists(path, absence))
         base_uuid = base.uuid;
+      std::optional<uint64_t> chain_generation;
+      if (!base_uuid) {
+        chain_generation =
+            EVAC_CO_TRY(find_chain_generation(directory->get_path())) + (options.is_full ? 1 : 0);
+      }
       const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await open_snapshot(client, found));
       ChangedRanges ranges =
           EVAC_CO_TRY(co_await list_changed_ranges(*source, base_uuid.value_or(Uuid())));
@@ -117,7 +151,8 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
                                          snapshot.size_bytes,
                                          0,
                                          {},
-                                         found.volume.creation_id},
+                                         found.volume.creation_id,
+                                         chain_generation},
                                         make_progress_printer("Backing up " + found.get_path())));
     }
     const Uuid next_base = EVAC_CO_TRY(choose_base(later_snapshots)).uuid.value_or(uuid);

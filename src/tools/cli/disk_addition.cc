@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "net/network.h"
 #include "protocol/storage_messages.h"
 #include "tools/cli/disk_selection.h"
 #include "tools/local_cluster/cluster_layout.h"
@@ -32,6 +33,13 @@ Result<void> apply_local_defaults(const std::filesystem::path& directory, AddOpt
   return {};
 }
 
+/// The shards of a server have consecutive ports.
+std::string get_first_shard_address(const DiskRecord& disk) {
+  HostPort address = parse_address(disk.address).value_or(HostPort());
+  address.port = static_cast<uint16_t>(address.port - disk.shard_index);
+  return format_address(address);
+}
+
 /// Returns --address, or the shard of the server with the fewest working disks.
 Result<std::string> select_shard(const Invocation& invocation, ClusterSession& session,
                                  const AddOptions& options) {
@@ -42,9 +50,18 @@ Result<std::string> select_shard(const Invocation& invocation, ClusterSession& s
     const LocalProcess server = EVAC_TRY(layout.find_process(options.server, "storage"));
     for (const std::string& address : server.addresses) disk_counts[address] = 0;
   }
-  for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
-    if (disk.record.server != options.server) continue;
-    disk_counts[disk.record.address] += disk.record.is_lost() ? 0 : 1;
+  std::vector<DiskSummary> disks = EVAC_TRY(session.list_disks());
+  std::erase_if(disks, [&](const auto& disk) { return disk.record.server != options.server; });
+  // A failed disk keeps the address of the machine that has had the name before.
+  const auto working =
+      std::ranges::find_if(disks, [](const auto& disk) { return !disk.record.is_lost(); });
+  for (const DiskSummary& disk : disks) {
+    if (!disk.record.is_lost()) {
+      ++disk_counts[disk.record.address];
+    } else if (working == disks.end() ||
+               get_first_shard_address(disk.record) == get_first_shard_address(working->record)) {
+      disk_counts.try_emplace(disk.record.address);
+    }
   }
   if (disk_counts.empty()) {
     return make_error(ErrorCode::not_found,

@@ -24,7 +24,7 @@ Result<FoundSnapshot> fetch_snapshot(ClusterSession& session, const SnapshotPath
   const VolumeRecord& volume = listing.volumes.front();
   return FoundSnapshot{listing.cluster_id, volume,
                        EVAC_TRY(find_ready_snapshot(volume, path.snapshot_name)),
-                       listing.required_hold};
+                       listing.required_hold, listing.allows_hold_labels};
 }
 
 Task<Result<std::shared_ptr<Volume>>> open_snapshot(VolumeClient& client,

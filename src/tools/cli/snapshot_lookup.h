@@ -21,6 +21,7 @@ struct FoundSnapshot {
   SnapshotRecord snapshot;
   /// See ListSnapshotsRequest::Response.
   std::string required_hold;
+  bool allows_hold_labels = false;
 };
 
 /// Refuses the name of a group.

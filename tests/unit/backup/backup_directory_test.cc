@@ -53,13 +53,15 @@ class BackupDirectoryTest : public TemporaryDirectoryTest {
 
   Result<void> write_numbered_backup(const BackupDirectory& target, uint64_t number,
                                      std::optional<uint64_t> base_number = {},
-                                     const std::string& volume_name = "scans") {
-    const BackupManifest manifest{volume_name,
-                                  "snapshot",
-                                  make_uuid(number),
-                                  base_number.transform(make_uuid),
-                                  fmt::format("{:04}", number),
-                                  volume_.get_size()};
+                                     const std::string& volume_name = "scans",
+                                     std::optional<uint64_t> chain_generation = {}) {
+    BackupManifest manifest{volume_name,
+                            "snapshot",
+                            make_uuid(number),
+                            base_number.transform(make_uuid),
+                            fmt::format("{:04}", number),
+                            volume_.get_size()};
+    manifest.chain_generation = chain_generation;
     ChangedRanges ranges;
     if (!base_number) ranges.push_back({0, kBlockSize});
     return loop_.run(write_backup(volume_, ranges, target, manifest));
@@ -146,6 +148,19 @@ TEST_F(BackupDirectoryTest, ChainEndsAtItsMaximumLength) {
     ASSERT_TRUE(write_numbered_backup(*target, number, number - 1));
   EXPECT_EQ(choose_base_number({kLastNumber - 1}), kLastNumber - 1);
   EXPECT_EQ(choose_base_number({kLastNumber - 1, kLastNumber}), 0);
+}
+
+TEST_F(BackupDirectoryTest, FullBackupOfAnEarlierSnapshotEndsTheFormerChain) {
+  const auto target = lock_backups().value();
+  ASSERT_TRUE(write_numbered_backup(*target, 2, {}, "scans", *find_chain_generation(path_)));
+  ASSERT_TRUE(write_numbered_backup(*target, 1, {}, "scans", *find_chain_generation(path_) + 1));
+  EXPECT_EQ(choose_base_number({1, 2}), 1);
+  EXPECT_EQ(choose_base_number({2}), 0);
+  // Release 0.4 can have written its backup first or last, so neither chain is continued.
+  ASSERT_TRUE(write_numbered_backup(*target, 2));
+  EXPECT_EQ(choose_base_number({1, 2}), 0);
+  ASSERT_TRUE(write_numbered_backup(*target, 3, {}, "scans", *find_chain_generation(path_)));
+  EXPECT_EQ(choose_base_number({1, 2, 3}), 3);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ class VolumeLimiterTest : public testing::Test {
 
     VolumeLimiter limiter;
     double request_count = 0;
+    bool is_background = false;
     TaskScope load;
   };
 
@@ -29,7 +30,8 @@ class VolumeLimiterTest : public testing::Test {
           co_await sleep_for(1ms);
           ++query_count_;
           if (is_controller_down_) co_return make_error(ErrorCode::unavailable, "no controller");
-          co_return shares_.record_demand(number, {VolumeId{1}, demand});
+          co_return shares_.record_demand(
+              number, {VolumeId{1}, demand, clients_[number].limiter.is_background()});
         });
     client.limiter.set_limits(limits);
     for (size_t index = 0; index < depth; ++index)
@@ -39,7 +41,7 @@ class VolumeLimiterTest : public testing::Test {
 
   static Task<void> send_requests(Client& client, Duration pause, uint64_t byte_count) {
     while (true) {
-      co_await client.limiter.admit_request(byte_count);
+      co_await client.limiter.admit_request(byte_count, client.is_background);
       ++client.request_count;
       co_await sleep_for(pause);
     }
@@ -104,6 +106,22 @@ TEST_F(VolumeLimiterTest, BusyClientsDivideWhatALightOneLeaves) {
   is_controller_down_ = false;
   shallow.load.cancel_all();
   EXPECT_NEAR(measure_rate(), 1000, 50);
+}
+
+TEST_F(VolumeLimiterTest, BackgroundClientGetsWhatTheOthersLeaveAndAtLeastATenth) {
+  const VolumeLimits limits{.iops = 1000};
+  Client& backup = add_client(limits, 0);
+  backup.is_background = true;
+  backup.load.spawn(send_requests(backup, 100us, 0));
+  Client& application = add_client(limits, 7, 10ms);
+  EXPECT_NEAR(measure_rate(), 1000, 50);
+  EXPECT_NEAR(measure_rate(), 1000, 10);
+  EXPECT_NEAR(application.request_count, 700, 10);
+
+  application.load.spawn(send_requests(application, 100us, 0));
+  EXPECT_NEAR(measure_rate(), 1000, 50);
+  EXPECT_NEAR(measure_rate(), 1000, 10);
+  EXPECT_NEAR(backup.request_count, 100, 10);
 }
 
 }  // namespace

@@ -179,5 +179,29 @@ TEST(StartRulesTest, ConcurrentRejoinsKeepFourVotersAndEitherLauncherCanFinishAl
   EXPECT_GT(visited.size(), 100);
 }
 
+TEST(StartRulesTest, OnlyANewFourthVoterStartsWithoutACommit) {
+  std::vector<MemberEntry> view = {{1, "0", true}, {2, "1", true}, {3, "2", true}, {7, "3"}};
+  std::vector<PeerState> peers = {{.peer_url = "0", .running_view = view},
+                                  {.peer_url = "1", .is_waiting = true},
+                                  {.peer_url = "2", .running_view = view},
+                                  {.peer_url = "4", .is_waiting = true}};
+  const auto find_view = [&](uint64_t added_id) {
+    return find_fourth_voter_view({"3", {}, peers, added_id});
+  };
+  EXPECT_EQ(find_view(7), view);
+  // An id that this launcher has not added can have acknowledged entries.
+  EXPECT_EQ(find_view(0), std::nullopt);
+  EXPECT_EQ(find_view(6), std::nullopt);
+  peers[2].running_view->pop_back();
+  EXPECT_EQ(find_view(7), std::nullopt);
+  // With five or three voters, a stopped member starts because it is ahead of this one.
+  view.push_back({5, "4", true});
+  peers[0].running_view = peers[2].running_view = view;
+  EXPECT_EQ(find_view(7), std::nullopt);
+  std::erase_if(view, [](const MemberEntry& member) { return member.id == 2 || member.id == 5; });
+  peers[0].running_view = peers[2].running_view = view;
+  EXPECT_EQ(find_view(7), std::nullopt);
+}
+
 }  // namespace
 }  // namespace evac::start_rules_test

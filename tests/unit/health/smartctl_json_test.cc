@@ -75,6 +75,25 @@ TEST(SmartctlJsonTest, ReadsFarmLogSpareCapacityAndRareAttributeNames) {
   }
 }
 
+TEST(SmartctlJsonTest, ReadsFarmLogOfSasDrive) {
+  EXPECT_EQ(parse_sample(R"({"seagate_farm_log": {
+    "error_statistics": {"unrecoverable_read_errors": 1, "unrecoverable_write_errors": 2},
+    "head_information": {"number_of_reallocated_sectors_0": 5, "number_of_reallocated_sectors_1": 0,
+                         "number_of_reallocated_sectors_2": 3}}})"),
+            (HealthSample{.farm_reallocated_sectors = 8, .farm_unrecoverable_errors = 3}));
+}
+
+TEST(SmartctlJsonTest, IgnoresWearIndicatorThatRises) {
+  const auto parse_wear = [](int id, int value) {
+    return parse_sample(fmt::format(R"({{"ata_smart_attributes": {{"table": [
+      {{"id": {}, "name": "Media_Wearout_Indicator", "value": {}}}]}}}})",
+                                    id, value))
+        .used_endurance_percent;
+  };
+  EXPECT_EQ(parse_wear(233, 99), 1U);
+  EXPECT_EQ(parse_wear(230, 1), std::nullopt);
+}
+
 TEST(SmartctlJsonTest, ReadsScsiCounters) {
   EXPECT_EQ(parse_sample(R"({
     "scsi_model_name": "M", "scsi_revision": "F", "scsi_grown_defect_list": 12,

@@ -1,0 +1,14 @@
+# Two backup directories shared one hold
+
+**Found by** an independent tester (a model), on real processes.
+
+**Symptom.** With one `reader` certificate, daily backups released the base of the weekly ones, which were then full.
+
+**Cause.** A restricted certificate could use only the hold with its own name.
+
+**Fix.** It can also use `LABEL@NAME`, and a backup labels its hold with the hash of its directory. No name contains `@`. A plain prefix would have let `vault` release the holds of `vault-2`.
+The first backup after the upgrade moves the former hold. Against a controller of 0.4, it uses the former name.
+
+**Cost.** A certificate can keep eight snapshots of a volume instead of two. Mirrors keep the plain name, so two secondaries still need two certificates.
+
+**Test.** `test_reader_certificate_keeps_one_base_for_each_directory`.

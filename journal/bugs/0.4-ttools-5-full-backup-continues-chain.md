@@ -1,0 +1,12 @@
+# `--full` of an earlier snapshot started no new chain
+
+**Found by** an independent tester (a model), on real processes.
+
+**Symptom.** With a chain from s2, `backup create --full` of s1 gave no warning, and the next backup continued s2. Deleting the former chain, as the guide says, destroyed it.
+
+**Cause.** The order of the snapshots decided which of two full backups had ended the other's chain.
+
+**Fix.** A full backup records a `chain_generation`, which `--full` raises above all others in the directory. The order of the snapshots decides only between equal generations,
+so a backup that is full for lack of a base does not end a later chain. The time of writing would have served too, but the clocks of hosts that share a directory can differ.
+
+**Test.** `FullBackupOfAnEarlierSnapshotEndsTheFormerChain` and `test_full_backup_of_an_earlier_snapshot_starts_a_new_chain`.
