@@ -23,4 +23,8 @@ had no reply after 40 s. It succeeded when the server returned. In a run with th
 
 With a reserve of 2.5%, the space is missing below about 35 servers (calculated).
 
+**No rule that acts during the outage can fix it.** An acknowledged write needs three durable copies, and the absent disk takes none. Overwriting each block of that disk once therefore
+needs its whole data, 56 MiB here, on disks that have 9.4 MiB. Only deleting acknowledged data would free more. The same count holds for operator-6, and for a full member that returns without room for the
+new blocks that it has missed. The space must be withheld before the outage, which is the last option above.
+
 **Test.** `tests/known_bugs/scripts/full_cluster_overwrites_in_outage.py` is expected to fail.

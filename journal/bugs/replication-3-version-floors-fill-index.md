@@ -14,4 +14,7 @@
 | Encode floors as differences | Only moves the limit, by a factor of about two |
 | Refuse a volume or a move that exceeds the floors of a disk | Removes the cause, but makes placement count extents as well as bytes |
 
+Measured after the limit on [retained trims](0.4-snapshots-4-retained-trims-fill-index.md): the thin volume stops after 16,768 extents, one for each 4 KiB of a disk, and the reserved one stays writable.
+A floor takes about 8 bytes, so a better encoding gains little. With the default extent size, the limit is a thin volume of 262,000 times the disk's size (calculated).
+
 `version_floors_fill_index.py` is expected to fail.

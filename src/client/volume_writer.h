@@ -77,8 +77,9 @@ class VolumeWriter {
     /// The lowest and the highest version that a replica can have stored.
     std::optional<Version> first_sent_version;
     Version last_sent_version;
-    /// WriteOutcomeUnknown::can_be_accepted of any of those versions.
-    bool can_be_accepted = false;
+    TimePoint first_send_time;
+    /// WriteOutcomeUnknown::possible_holders of all those versions.
+    std::set<DiskId> possible_holders;
     /// The layer of all its versions of `layer_generation`, which is none until the first send.
     Layer layer = Layer::base;
     Generation layer_generation = Generation::none;
@@ -115,7 +116,7 @@ class VolumeWriter {
   /// Sends the batch under one version of `generation`. ErrorCode::fenced if that has ended.
   Task<Result<void>> send_version(uint64_t block_number, Batch& batch, Generation generation);
   /// Replaces a batch that only some members had space for with the former contents. Returns
-  /// `refusal` only if the batch can no longer take effect.
+  /// `refusal` only if the batch has not been read, and can no longer take effect.
   Task<Error> undo_batch(uint64_t block_number, Batch& batch, Error refusal);
   /// Returns true if the replicas have decided every block of a fenced batch without it.
   Task<bool> is_batch_discarded(uint64_t block_number, const Batch& batch);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <set>
 #include <variant>
 
+#include "base/ids.h"
 #include "runtime/task_scope.h"
 
 /// A refusal tells its caller that no byte of the write ever takes effect; see "Refused writes" in
@@ -38,8 +40,9 @@ struct WriteRejected {
 /// A replica can hold the write, or still receive it.
 struct WriteOutcomeUnknown {
   Error cause;
-  /// The write has data that some member has not refused, and ErrorCode::no_space needs its undo.
-  bool can_be_accepted = false;
+  /// The disks that were sent its data and have not refused it. ErrorCode::no_space needs an undo
+  /// unless this is empty.
+  std::set<DiskId> possible_holders;
 };
 using WriteOutcome = std::variant<WriteAcknowledged, WriteRejected, WriteOutcomeUnknown>;
 

@@ -291,6 +291,61 @@ TEST_F(FullReplicaTest, BlockThatOneMemberHasStoredIsReadAfterABarrier) {
   });
 }
 
+/// The parameter is true if the holder restarts after the read.
+class UndoneWriteTest : public FullReplicaTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UndoneWriteTest, StaysOnceAHolderHasServedIt) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    TaskScope write;
+    write.spawn(write_without_lease(client, *volume, kFittingBlockCount, 1, ErrorCode::io_error));
+    co_await sleep_for(100ms);
+    // A slow reader can return these contents once the other members have the later version.
+    const DiskId holder = find_large_disk();
+    const auto response = EVAC_CO_TRY(co_await call_replica(
+        client, holder, Generation::none, ReadBlockRequest{.index = kFittingBlockCount}));
+    EXPECT_FALSE(response.block.data.empty());
+    if (GetParam()) co_await restart_server(client, holder);
+    co_await write.join();
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount + 1);
+    co_return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, UndoneWriteTest, testing::Bool());
+
+TEST_F(FullReplicaTest, ReadDuringAnUndoReturnsTheFormerContents) {
+  cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    constexpr uint64_t kIndex = kFittingBlockCount - kMaximumRangeBlocks;
+    EVAC_CO_TRY(co_await volume->write_zeroes((kIndex + 1) * kBlockSize, kBlockSize));
+    EVAC_CO_TRY(co_await volume->write(kFittingBlockCount * kBlockSize, make_block(kValue)));
+    TaskScope write;
+    write.spawn(write_without_lease(client, *volume, kIndex, 2));
+    co_await sleep_for(100ms);
+    // The holders store the undo after the full member does.
+    for (const size_t index : {1, 2})
+      cluster.inject_faults(cluster.get_slots()[index], {.latency = 200ms});
+    while (!write.is_empty()) {
+      const DiskId full_disk = map.list_server_disks("server-0").at(0)->id;
+      const ReadBlockRequest request{.index = kIndex, .is_version_only = true};
+      const auto response =
+          EVAC_CO_TRY(co_await call_replica(client, full_disk, Generation::none, request));
+      if (response.block.version.minor > kFittingBlockCount) break;
+      co_await sleep_for(1ms);
+    }
+    for (const DiskId disk : entry.current) {
+      const auto response =
+          co_await call_replica(client, disk, Generation::none, ReadBlockRequest{.index = kIndex});
+      EXPECT_TRUE(!response || response->block.data.get_span().back() == std::byte{kValue});
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex)), kValue);
+    co_await write.join();
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, RefusalAboveAFenceUndoesTheVersionBelowIt) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
