@@ -21,14 +21,15 @@ With the fix, the second script had 187 to 192 refused writes of 1 MiB in five r
 
 Beside a `failed` disk without a substitute, the writes that were sent before the client knew of the failure get `EIO`, and the later ones `ENOSPC`.
 
-## Three further cases
+## Four further cases
 
-A developer (a model) found these by reading the code.
+A developer and a tester (models) found these by reading the code.
 
 | Case | Fix | Test |
 |---|---|---|
 | The rule saw one version. A write that was repeated above a fence got `ENOSPC` for its second version while a member held its first. | The batch remembers whether any of its versions can have been accepted, and the undo covers them all. A version that all members refuse as a conflict needs none. | `FullReplicaTest.RefusalAboveAFenceUndoesTheVersionBelowIt` |
 | The probe of an unavailable member carried the data, and counted as not stored if it failed. Its connection can break after the member has stored it. | A probe is a lease request. | `FullReplicaTest.ProbeOfAMemberThatWasUnavailableCarriesNoData` |
+| The blocks of a run that overlapped another write were written separately, and only some got `ENOSPC`. | That write gets `EIO`. | `FullReplicaTest.RunWhoseBlocksAreWrittenSeparatelyIsRefusedOnlyAsAWhole` |
 | A fence saved a part of a shared volume's run, and the repetition of the rest got `ENOSPC`. | That write gets `EIO`. | None; it needs a fence between the blocks of one run. |
 
 Counting every failed probe as possibly stored was rejected by reasoning: each write beside a `failed` disk would get `EIO` instead of `ENOSPC`.

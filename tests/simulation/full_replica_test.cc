@@ -291,6 +291,29 @@ TEST_F(FullReplicaTest, BlockThatOneMemberHasStoredIsReadAfterABarrier) {
   });
 }
 
+TEST_F(FullReplicaTest, RunWhoseBlocksAreWrittenSeparatelyIsRefusedOnlyAsAWhole) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    constexpr uint64_t kIndex = kFittingBlockCount - kMaximumRangeBlocks;
+    EVAC_CO_TRY(co_await volume->write_zeroes((kIndex + 1) * kBlockSize, 2 * kBlockSize));
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, kFittingBlockCount, 2)), 2);
+    // The retries of this write keep a block of both runs busy.
+    const auto repeat_write = [&]() -> Task<void> {
+      while (true) EXPECT_EQ((co_await write_burst(*volume, kIndex + 1, 1)).value_or(1), 0);
+    };
+    TaskScope writes;
+    writes.spawn(repeat_write());
+    co_await sleep_for(10ms);
+    const Buffer data = Buffer::copy_from(std::vector(2 * kBlockSize, std::byte{2}));
+    const Result<void> refused = co_await volume->write((kIndex + 1) * kBlockSize, data);
+    EXPECT_TRUE(!refused && refused.error().code == ErrorCode::no_space);
+    co_await sleep_for(10ms);
+    const Result<void> partial = co_await volume->write(kIndex * kBlockSize, data);
+    EXPECT_TRUE(!partial && partial.error().code == ErrorCode::io_error);
+    co_return {};
+  });
+}
+
 /// The parameter is true if the holder restarts after the read.
 class UndoneWriteTest : public FullReplicaTest, public testing::WithParamInterface<bool> {};
 
