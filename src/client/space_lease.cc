@@ -29,16 +29,6 @@ Task<void> release_leases(ReplicaRound& round, LeaseSpaceRequest request,
   } while (!round.get_pending_disks().empty() && co_await round.wait_for_progress(deadline));
 }
 
-}  // namespace
-
-bool needs_space_lease(const DiskDirectory& directory, const DiskList& recipients,
-                       std::span<const Block> blocks) {
-  return !blocks.empty() && !blocks.front().data.empty() &&
-         std::ranges::any_of(recipients, [&](DiskId disk) {
-           return is_asked_for_lease(directory, recipients, disk);
-         });
-}
-
 Task<Result<void>> lease_space(OperationRetrier& retrier, ReplicaSelector& selector,
                                BlockOperation& operation, ReplicaRound& round,
                                const DiskList& recipients, std::span<const Block> blocks) {
@@ -71,6 +61,35 @@ Task<Result<void>> lease_space(OperationRetrier& retrier, ReplicaSelector& selec
   }
   round.abandon_requests();
   co_return {};
+}
+
+}  // namespace
+
+Task<Result<DiskList>> prepare_recipients(OperationRetrier& retrier, ReplicaSelector& selector,
+                                          BlockOperation& operation, ReplicaRound& round,
+                                          std::span<const Block> blocks) {
+  DiskList recipients = retrier.choose_recipients(operation, round.get_entry());
+  const bool has_data = !blocks.empty() && !blocks.front().data.empty();
+  // A probe of unavailable members carries no data, which they could store although the write ends
+  // with ErrorCode::no_space.
+  if (has_data && recipients.size() < kReplicaCount) {
+    const std::pair blocking_state(operation.blocking_failure, operation.blocking_start);
+    const Result<void> probe =
+        co_await lease_space(retrier, selector, operation, round, recipients, blocks);
+    if (!round.get_failures().empty() || !round.get_pending_disks().empty() ||
+        round.get_redirect()) {
+      EVAC_CO_TRY(probe);
+    }
+    // A member can grant leases and refuse writes, so the duration of its failure continues.
+    std::tie(operation.blocking_failure, operation.blocking_start) = blocking_state;
+    recipients = retrier.choose_recipients(operation, round.get_entry());
+    if (recipients.size() < kReplicaCount) EVAC_CO_TRY(probe);
+  }
+  const auto may_be_full = [&](DiskId disk) { return round.get_directory().may_be_full(disk); };
+  if (has_data && std::ranges::any_of(recipients, may_be_full)) {
+    EVAC_CO_TRY(co_await lease_space(retrier, selector, operation, round, recipients, blocks));
+  }
+  co_return recipients;
 }
 
 }  // namespace evac

@@ -106,6 +106,24 @@ TEST_F(LayerLeaseTest, IsolatedMemberAcceptsNoWriteAfterTheCreation) {
   });
 }
 
+TEST_F(LayerLeaseTest, MemberThatRefusesOnlyWritesIsReplaced) {
+  run_tenant([&](VolumeClient&, const Connection& writer) -> Task<Result<void>> {
+    // The member can renew its lease neither from its peers nor from all controllers.
+    const DiskId isolated = entry.current[0];
+    const std::string host = get_server(isolated).get_host();
+    for (const Machine& server : cluster.get_servers()) {
+      if (server.get_host() != host) fabric.block_link(server.get_host(), host);
+    }
+    std::ranges::find_if(cluster.get_controllers(), [&](const Machine& controller) {
+      return controller.get_host() != map.get_leader()->name;
+    })->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await writer->write(0, make_block(kOriginalValue)));
+    EXPECT_FALSE(contains_disk(map.find_entry(extent)->get_write_set(), isolated));
+    co_return {};
+  });
+}
+
 TEST_F(LayerLeaseTest, CreationReportsTwoMembersThatHaveMissedIt) {
   run_tenant([&](VolumeClient&, const Connection&) -> Task<Result<void>> {
     for (const DiskId disk : {entry.current[0], entry.current[1]}) {
