@@ -11,11 +11,11 @@ Then a second member stalled, so the extent had no prompt majority.
 | Question | Choice | Reason |
 |---|---|---|
 | Which measure? | The share of the time, not the peak or the mean | A server that pauses for 300 ms of every second must keep its extents (overload-4). Its peak equals that of the starved one, and its mean is a third. |
-| Which samples? | A ping beside a request, at most four a second | The other pings follow a slow call, so they overstate stalls. The latency of calls includes the disks, and would evict hard disks beside SSDs. |
+| Which samples? | Pings at random times, about three a second | The other pings follow a slow call, so they overstate stalls. A ping beside a request was tried first: an independent tester showed that a client with a queue depth of 1 or 4 sends it just as a stall ends. The latency of calls includes the disks, and would evict hard disks beside SSDs. |
 | How many? | A sequential test, from a late ping until it is refuted | A client of 495 servers calls each less than twice a second, so constant sampling would add over half to its packets. |
 | Which budget? | One of the client's machines, or one in eight | If more are late, the cause can be the client's own link, and the rest could not take the load. It needs no state in the controllers. |
 
-**Measured** on an idle machine with 12 servers and 1,000 writes a second, of which one server is stopped for 200 of every 300 ms. Three alternating runs each; the figure is the median of the write p99 of each second.
+**Measured,** with the first kind of samples, on an idle machine with 12 servers and 1,000 writes a second, of which one server is stopped for 200 of every 300 ms. Three alternating runs each; the figure is the median of the write p99 of each second.
 
 | Write p99, ms | First 10 s | Second | Third | Replacements |
 |---|---|---|---|---|
@@ -25,3 +25,4 @@ Then a second member stalled, so the extent had no prompt majority.
 So the regression now lasts 10 to 20 s, which is the time that the test needs.
 
 **Tests.** `StallingServerTest.ServerThatStallsMostOfTheTimeLosesItsWrittenExtents`, in which the longest write falls from 253 ms to under 125, and `ManyServersThatStallMostOfTheTimeKeepTheirExtents` for the budget.
+`ServerThatStallsMostOfTheTimeLosesTheExtentsOfASerialWriter` has the tester's case.

@@ -92,6 +92,20 @@ TEST_F(StallingServerTest, ServerThatStallsMostOfTheTimeLosesItsWrittenExtents) 
   EXPECT_LT(writes.longest_latency / 1ms, 125);
 }
 
+TEST_F(StallingServerTest, ServerThatStallsMostOfTheTimeLosesTheExtentsOfASerialWriter) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_filled_volume(client, "a"));
+    const DiskId disk = list_entries().front().current[0];
+    TaskScope stalls;
+    stalls.spawn(repeat_stalls(get_server(disk), 300ms, 60ms));
+    for (const TimePoint end_time = get_now() + 60s; get_now() < end_time;) {
+      co_await run_request(*volume, true);
+    }
+    EXPECT_THAT(map.get_disk_extents(disk), testing::IsEmpty());
+    co_return {};
+  });
+}
+
 TEST_F(StallingServerTest, ManyServersThatStallMostOfTheTimeKeepTheirExtents) {
   run_under_load([&](VolumeClient&) -> Task<Result<void>> {
     const std::vector<ExtentEntry> entries = list_entries();

@@ -21,13 +21,17 @@ Duration LateShare::get_score() const {
 }
 
 void LateShare::start_test() {
-  if (get_score() > 0s) return;
+  if (is_testing()) return;
   score_ = kSampleInterval;
   start_time_ = sample_time_ = get_now();
 }
 
+Duration LateShare::draw_sample_delay() {
+  return kSampleInterval + Duration(get_random().draw_below(kSampleInterval.count() / 2));
+}
+
 bool LateShare::start_sample() {
-  if (get_score() == 0s || get_now() < sample_time_ + kSampleInterval) return false;
+  if (!is_testing() || get_now() < sample_time_ + kSampleInterval) return false;
   sample_time_ = get_now();
   return true;
 }

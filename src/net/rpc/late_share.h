@@ -10,6 +10,9 @@ class LateShare {
  public:
   /// Does nothing while a test is running.
   void start_test();
+  bool is_testing() const { return get_score() > 0s; }
+  /// Returns the time until the next sample. It varies, because stalls can be periodic.
+  static Duration draw_sample_delay();
   /// Returns true if a sample is due, which the caller must then take.
   bool start_sample();
   /// `round_trip` is that of a ping which was in flight at the time of `start_sample`.

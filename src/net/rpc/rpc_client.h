@@ -125,6 +125,7 @@ class RpcClient {
   Buffer allocate_payload(uint64_t call_id, size_t size);
   void send_ping();
   void end_sample();
+  Task<void> sample_late_share();
   void send_request(PendingCall& call);
   void send_notification(uint16_t method, Encoder message = {});
   void fail_calls(const Error& error);
@@ -165,6 +166,7 @@ class RpcClient {
   boost::unordered_flat_map<uint64_t, PendingCall*> calls_by_id_;
   size_t long_poll_count_ = 0;
   TaskScope connection_;
+  TaskScope sampling_;
 };
 
 /// One RpcClient per address, created on first use and kept for the lifetime of the pool.
