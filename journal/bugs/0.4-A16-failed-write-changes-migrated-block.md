@@ -23,5 +23,6 @@ A qemu that has lost its gateway must reconnect for that flush, which fences the
 **Tests.** `FailedWriteMigrationTest`, and `test_migration_after_a_failed_write_needs_a_barrier` with qemu 7.2. `spec/ownership.pml` has a counterexample for each of the three rules.
 The random simulation flushes the source of each migration, and its monitor no longer excuses such a change.
 
-**Cost.** After a failed write that is not repeated, a `FLUSH` needs a controller. Beside a standby, the first `FLUSH` after a reconnection or barrier does too, and waits for two members of each extent.
+**Cost.** After a failed write that is not repeated, a `FLUSH` needs a controller. Beside a standby, a `FLUSH` after a reconnection or barrier waits until two members of each extent know the generation.
+At first only that `FLUSH` asked a controller for this. An independent tester (a model) stopped the controllers in between, beside a killed destination, and it hung (tfix-5). The session now asks at once.
 Other flushes send nothing. A qemu with `cache.no-flush` is not protected.

@@ -40,3 +40,5 @@ and `volume list` (2.1 s), `map backup` (3.8 s), `volume delete` and `fsck` succ
 
 **Cost.** A list of more than 1 MiB is no longer of one revision, and a backup has one audit record for each page. A listed record is encoded twice.
 While it starts, a shard holds the records once for each controller: the server above peaked at 1,051 MiB.
+
+The tester's script no longer completes its set-up. Its disks of 64 MiB have record space for about 900 volumes, and [a creation that they cannot store](0.4-snapshots-2-full-record-space-loses-snapshots.md) now fails. It was not repeated with larger disks.

@@ -234,22 +234,29 @@ Task<Result<void>> ExclusiveSession::run_barrier(Generation generation, TimePoin
                        get_record().generation);
 }
 
+bool ExclusiveSession::can_have_successor() const {
+  return get_options().token.id != TokenId::none && !get_options().is_local_token &&
+         state_.get_state() != State::refused;
+}
+
 Task<Result<void>> ExclusiveSession::fence_failed_writes() {
-  // No other token has a successor.
-  if (get_options().token.id == TokenId::none || get_options().is_local_token ||
-      state_.get_state() == State::refused) {
-    co_return {};
-  }
+  if (!can_have_successor()) co_return {};
   EVAC_CO_TRY(co_await writer_.fence_failed_writes());
-  // A standby that has opened before the present generation learns it from the replicas.
+  if (needs_propagation()) co_return co_await propagate_generation();
+  co_return {};
+}
+
+bool ExclusiveSession::needs_propagation() const {
   const VolumeRecord& record = get_record();
   const auto is_other = [&](const Standby& standby) {
     return standby.token.id != state_.get_token().id;
   };
-  if (record.is_settled() || record.generation <= propagated_generation_ ||
-      std::ranges::none_of(record.sessions.standbys, is_other)) {
-    co_return {};
-  }
+  return can_have_successor() && !record.is_settled() &&
+         record.generation > propagated_generation_ &&
+         std::ranges::any_of(record.sessions.standbys, is_other);
+}
+
+Task<Result<void>> ExclusiveSession::propagate_generation() {
   const RaiseBarrierRequest request{.header = make_header(state_.get_activation_id()),
                                     .awaits_read_quorums = true};
   const SessionResponse response =
@@ -274,6 +281,7 @@ void ExclusiveSession::remove_connection(Connection& connection, bool is_clean) 
   is_interrupted_ |= !is_clean && (connection.has_written || !has_connections());
   if (has_connections()) return;
   claim_renewal_.cancel_all();
+  propagation_.cancel_all();
   is_releasing_ = !is_interrupted_ && state_.needs_release(get_record());
   state_.close_session();
   closing_.spawn(complete_session());
@@ -309,6 +317,13 @@ void ExclusiveSession::observe_record(const VolumeRecord& record) {
   observe_challenge(record.sessions.challenge);
   layers_.observe_record(state_.get_activation_id());
   writer_.forget_settled_writes();
+  // The next flush then needs no controller.
+  if (has_activation(record, state_.get_activation_id()) && !state_.has_ended() &&
+      propagation_.is_empty() && needs_propagation()) {
+    propagation_.spawn([](ExclusiveSession& session) -> Task<void> {
+      std::ignore = co_await session.propagate_generation();
+    }(*this));
+  }
   if (!get_connection_status()) get_change_signal().notify_all();
 }
 

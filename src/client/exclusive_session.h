@@ -74,6 +74,11 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   void observe_challenge(Revision challenge);
   Task<void> detect_closed_peer(const WriteGate& gate);
   WriterProcess get_writer_process() const;
+  bool can_have_successor() const;
+  /// True if a standby can have opened before the present generation, which it then has to learn
+  /// from the replicas.
+  bool needs_propagation() const;
+  Task<Result<void>> propagate_generation();
   Task<void> complete_session();
   SessionHeader make_header(Uuid activation_id) const;
   template <typename Request>
@@ -94,6 +99,7 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   /// Of the running calls of `detect_closed_peer`.
   size_t detection_count_ = 0;
   TaskScope claim_renewal_;
+  TaskScope propagation_;
   TaskScope closing_;
 };
 

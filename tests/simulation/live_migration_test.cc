@@ -291,6 +291,18 @@ TEST_F(FailedWriteMigrationTest, FlushAfterAReconnectionWaitsForAReadQuorum) {
   });
 }
 
+TEST_F(FailedWriteMigrationTest, FlushOfAReconnectedSourceNeedsNoController) {
+  run_migration([&](VolumeClient& gateway) -> Task<Result<void>> {
+    // The sweep waits for this member.
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    source = co_await connect_run(gateway, source_run);
+    co_await sleep_for(500ms);
+    stop_controllers();
+    EXPECT_FALSE(get_record().is_settled());
+    co_return co_await source->fence_failed_writes();
+  });
+}
+
 TEST_F(FailedWriteMigrationTest, DestinationWithAnOutdatedRecordDecidesTheFailedWrite) {
   run_migration([&](VolumeClient& gateway) -> Task<Result<void>> {
     EXPECT_EQ(co_await read_block(destination), 0);
