@@ -25,10 +25,13 @@ No copy ran on the disks of seed 375. The changes since release 0.4 were not bis
 | The hedge delay is at most 150 ms | Over 32 write timeouts | Passes | Not run |
 | Both | Over 32 write timeouts | Passes | Not run |
 
-None is kept. Each gives seed 564 another history, so its pass proves nothing, and none bounds the wait in three full queues.
-The first variant deserves a directed test and a comparison on many seeds. A bound needs admission control, as for writes.
+Each gives seed 564 another history, so its pass proves nothing, and none bounds the wait in three full queues.
+A bound needs admission control, as for writes.
 
-**Test.** Both seeds are expected failures (`--expect-failure` in `tests/simulation/CMakeLists.txt`). The range fails if either passes or fails with another message,
-so a change of the simulated histories has to update that list. `check_planted_bugs.py` does not use the list: it reports `INCONCLUSIVE` if one of these seeds is the first to fail.
+The first variant was kept later, for any kind of disk. In `SlowDoubtfulReadTest`, the hedge delay is 400 ms and the first member takes 1.5 s. The read takes 306 ms instead of 526,
+because it needs no second attempt. Seed 564 already passed without the variant by then. With it, seed 375 still fails, and the other first 1,000 seeds pass.
+
+**Test.** Seed 375 is an expected failure (`--expect-failure` in `tests/simulation/CMakeLists.txt`). The range fails if it passes or fails with another message,
+so a change of the simulated histories has to update that list. `check_planted_bugs.py` does not use the list: it reports `INCONCLUSIVE` if that seed is the first to fail.
 
 **Tracing.** `--verbose` starts a timer for each hard disk (`time_logger_` in `block_store.cc`), with which seed 564 has another history and passes. Its trace was taken without that timer.

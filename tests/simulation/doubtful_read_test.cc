@@ -1,6 +1,7 @@
 // Reads of versions that are not known to be saved; see "Read" in docs/design/protocol.md.
 
 #include "protocol/access.h"
+#include "protocol/loss_messages.h"
 #include "simulation/scripted_takeover.h"
 
 namespace evac::simulation::doubtful_read_test {
@@ -280,6 +281,37 @@ TEST_F(DoubtfulReadTest, ExtentIsResolvedOnlyWithAllMembersAlsoIfOneHasMissedARe
   });
 }
 
+class SlowDoubtfulReadTest : public DoubtfulReadTest {
+ protected:
+  SlowDoubtfulReadTest()
+      : DoubtfulReadTest({.server_count = kReplicaCount,
+                          .disk_model = DiskModel::hdd,
+                          .extent_blocks = kExtentBlocks}) {}
+};
+
+TEST_F(SlowDoubtfulReadTest, QueuedRequestForDataDoesNotDelayTheThirdConfirmation) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
+    // Only one of the members gets the first request for data.
+    for (const DiskId slow_disk : entry.current) {
+      VolumeClient client(*client_network, {.controllers = cluster.get_controller_addresses()});
+      const Connection reader = co_await connect(client, "b", true);
+      // These reads raise the hedge delay to 400 ms.
+      for (const DiskId disk : entry.current) {
+        cluster.inject_faults(get_slot(disk), {.latency = 100ms});
+      }
+      co_await expect_reads(reader, kAcknowledgedValue);
+      cluster.inject_faults(get_slot(slow_disk), {.latency = 1500ms});
+      const TimePoint start_time = get_now();
+      EXPECT_EQ(co_await read_block(reader), kAcknowledgedValue);
+      EXPECT_LT((get_now() - start_time) / 1ms, 400);
+      co_await sleep_for(kStartTime);
+    }
+    co_return {};
+  });
+}
+
 class ShortSetTest : public DoubtfulReadTest {
  protected:
   ShortSetTest()
@@ -300,6 +332,36 @@ TEST_F(ShortSetTest, ServesReadsWithoutASpareDiskAndEndsWhenTheMemberReturns) {
     get_server(get_third()).resume_process();
     while (map.find_entry(extent)->is_moving()) co_await sleep_for(100ms);
     co_return co_await expect_saved(gateway, kAbandonedValue);
+  });
+}
+
+TEST_F(ShortSetTest, ReadsWaitAfterTheLossOfBothDisksUntilItIsAccepted) {
+  run_with_unsaved_write([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const Connection reader = co_await connect(gateway, "b", true);
+    get_server(get_third()).stop_process(StopKind::kill);
+    co_await expect_reads(reader, kAbandonedValue);
+    for (const DiskId disk : {entry.current[0], entry.current[1]}) {
+      cluster.inject_faults(get_slot(disk), {.fail = true});
+    }
+    co_await sleep_for(kStartTime);
+    get_server(get_third()).start_process();
+    co_await sleep_for(kStartTime);
+    for (const DiskId disk : {entry.current[0], entry.current[1]}) {
+      get_server(disk).stop_process(StopKind::kill);
+      cluster.replace_disk(get_slot(disk));
+      get_server(disk).start_process();
+    }
+    co_await sleep_for(2 * kStartTime);
+    EXPECT_FALSE(co_await run_with_timeout(kStartTime, reader->read(0, kBlockSize)));
+    ControllerClient& controllers = gateway.get_controllers();
+    EXPECT_EQ(EVAC_CO_TRY(co_await controllers.call(GetStatusRequest{})).health,
+              ClusterHealth::critical);
+
+    EVAC_CO_TRY(co_await controllers.call(AcceptLossRequest{extent.volume, {0}}));
+    co_await wait_until_replaced(entry.current[0]);
+    co_await wait_until_replaced(entry.current[1]);
+    co_await expect_reads(reader, kAcknowledgedValue);
+    co_return co_await expect_saved(gateway, kAcknowledgedValue);
   });
 }
 
