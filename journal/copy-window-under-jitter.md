@@ -48,7 +48,7 @@ Clipping and a higher target buy their rate with latency, and were not kept. The
 
 A copy whose pull took 1 s waited for up to 30 s while its thread pulled a more urgent one. A batch is sized to take 2 s, so on these machines that was every copy, although the urgent copy was limited by its own window.
 With 20 extents at risk on 60 threads, over a tenth of the copies stood still. A copy now yields only if its window is below one chunk, which an urgent copy on a full link brings about.
-The share of `yielding` in a copy's time on 50 servers fell from 9% in release 0.4 (24% on other machines) to 1% to 3%, but fewer [replacements](tolerated-delay.md) have a part in that. `CopyYieldingTest` shows the change alone.
+The share of `yielding` in a copy's time on 50 servers fell from 9% in release 0.4 (24% on other machines) to 1% to 3%, but fewer [replacements](tolerated-delay.md) have a part in that. `HealthySourceYieldingTest` shows the change alone.
 
 ## The ratio on quiet, slow links: missed
 

@@ -9,18 +9,54 @@
 | `tests/known_bugs/scripts/tls_cluster.py` | It is a harness, and has no test. It now imports logging and waiting from the other harnesses, and has lost its unused or duplicated helpers. |
 | `tests/unit/controller/flash_status_test.cc` | The deleted test required that a flash device with frames of a `failed` disk can be removed, which [loses writes](bugs/0.4-writelog-3-5-removal-gives-up-log.md). `LogDependentsTest.RingWithFramesOfOfflineOrFailedDiskIsNeeded` requires the refusal for both an offline and a failed disk. |
 
-## Tests that are weaker, and not yet restored
+## State of the weakened tests
 
-Independent testers (models) compared the changed tests with their former versions, and judged these to be weaker.
+An audit of release 0.4 (A27 to A42) and independent testers (models) compared the changed tests with their former versions. A tester (a model) that had written none of those changes
+then restored them. All figures are simulated. "Other histories" are runs with a shifted random sequence.
 
-| Test | Change | What would restore it |
+| Test | State | Evidence, or what is missing |
 |---|---|---|
-| `simulation_seeds` | It accepts the [open write timeout](bugs/journal-7-write-timeout-in-burst.md) in any seed with a saturated disk, also without long requests; see [below](#the-exemption-of-write-timeouts). | A bound on the latency of a burst. [None was found](bugs/journal-7-write-timeout-in-burst.md#a-second-attempt-at-a-bound). |
-| `EtcdStoreTest.AcceptsTheLargestTransaction*` | It failed once under ThreadSanitizer on a loaded host, probably by the call's timeout of 4 s. It now repeats the commit, and accepts a conflict. | Reading the keys back |
-| The scripts of journal-5 and of release 0.3's tenants-5 | They could already pass or fail, and now run only with `./test.sh known_bugs`. | A forced race |
-| The random simulation | Half of its rollbacks use an image from before a restart, so fewer are undetected. | More rollbacks |
-| `SharedFloorTest` | Its gate always has a probe. | A variant without one |
-| The planted bug `two_offline_members_are_skipped` | It removes the check instead of changing its bound by one. | The former kind of change |
+| A27: a new reader beside two full disks | Restored | `NewReaderReadsAllBlocksIfNeitherDiskHasSpace`. It is a separate test, because after that read the overwrite succeeds that the other test expects to fail. |
+| A28: two of three servers are lost after a read | Restored | `test_read_stability.py` requires the wait, the advice, and the acknowledged block after `accept-loss`. |
+| A29: rings of production size | Added | The seeds from 625,000,000 and 875,000,000 on. The product keeps its special case for small rings. |
+| A30: timeouts in a burst | **Open** | `--expect-timeout` and the repetition are gone, but [an exemption](#the-exemption-of-write-timeouts) replaces them. [No bound was found](bugs/journal-7-write-timeout-in-burst.md#a-second-attempt-at-a-bound). |
+| A31: a leaked version | [Fixed](bugs/0.4-A31-retained-version-is-never-freed.md) | |
+| A32: both disks of a short set die | Partly | `ReadsWaitAfterTheLossOfBothDisksUntilItIsAccepted` and A28 keep both dead. The random scenario still returns one, because its histories cannot express an accepted loss. |
+| A33: copies of a snapshot | Restored | An exempt or closed disk counts only if it has held the contents. |
+| A34: the ring of an interrupted opening | **Open** | It still counts as bound to every ring of its server, because only an open store reports its bindings. |
+| A35: a burst of 24 writes | Expected failure | 37 service times against 30, in 25 rounds. The former single round [failed for half of the seeds](disk-format-4.md#tests-that-depended-on-one-random-sequence). Reads yield for only 24, and another test bounds their wait. |
+| A37: the storm's fill | **Open** | `harness/image.py` keeps its queue depths of 2 and 16. Only the scenario of aged disks fills with a disk model. |
+| A38: two spill tests | Restored, and an expected failure | All blocks are compared again. The direct write takes 476 ms against 300: its data is written after 4 ms, and its commit then yields to 33 writes of the urgent round. |
+| A39: quiet volumes beside a saturating one | Expected failure | The write p99 goes from 38 ms to 62 and 69, against a limit of 1.5 times. The limit of 2 stays beside it. |
+| A40: overtaking, and the age of failed writes | Equally strict | The median of nine runs has the limits of the median of five, and an expected failure checks every run. 210 ms follows from the link's rate. |
+| A41: a write of a connection without a controller | Partly | The message counts only for an open during the faults. The faults of its host are not checked. |
+| A42: a slow salvage, and one `ENOSPC` | Partly | `bad_sector_test.cc` bounds the salvage's reads and time. The `ENOSPC` was never traced, so it has no test. |
+| Three `DrainTailTest` cases | Restored | They have 5 MB/s again, and passed in eight other histories too. |
+| `LargeSlowDiskDrainTest` | Restored, nearly | `FiveSlowDisksDrainTest` has the five disks, the sizes and the window of 40 s. In eight histories the read ratio was 1.12 to 1.21. The write ratio was 1.00 to 1.02, but once 1.27, so the mean of two runs is checked. |
+| `CopyYieldingTest` | Replaced | Neither it nor its former version failed without the change. The former one is back as `HealthySourceYieldingTest`, with 11 s instead of 15. It passed 12 of 12 histories, and failed all without the change. |
+| `SecondSourceTest.BlockThatOnly*` | Supplemented | They pass without either guard, probably because the second source repairs its block during the copy. `FirstSourceSuppliesBlockThatIsOutdatedOnSecondSource` fails without each. |
+| The retry loop of the salvage test | Equally strict | Both versions ignore the exit status, and require `health=ok` and the contents. The new one no longer names several disks in one command. |
+| Revocation witnesses | Added | A unit test of their cache [forces the race](bugs/0.4-ci-incomplete-witness-list.md). |
+| `EtcdStoreTest.AcceptsTheLargestTransaction*` | Restored | It reads all keys back. |
+| `SharedFloorTest` | Restored | One case has a gate without a probe. |
+| The planted bug `two_offline_members_are_skipped` | Restored | It changes the bound by one. |
+| Undetected rollbacks | Added | The first rollback of a returning disk uses an image of the running process. |
+| The scripts of journal-5 and of release 0.3's tenants-5 | **Open** | They force no race, and run only with `./test.sh known_bugs`. |
+| The users of `create_refused_writes` | **Open** | The writer does not know of its failed write. |
+
+### The random simulation and three losses
+
+Each fix was removed, and each of these is a planted bug.
+
+| Bug | Seeds | Failures |
+|---|---|---|
+| snapshots-1 | 20 from 250,000,000 | 1 |
+| procedures-1 | The 100 `CrashSeeds` of `SuccessiveRecoveryTest`; `simulate` rebuilds no map | 3. None if only the flag `is_merging` is removed, which `InterruptedMergeTest` detects. |
+| core-2 | 100 from 125,000,000 | 11, and none of 300 with the fix |
+
+No earlier seed could find core-2, because a disk never returned after its rollback. Two attempts at that fault found nothing. The first delayed the clients' requests to the other servers and then stopped the clients (150 seeds).
+The second stopped them when a write reached its first disk (100 seeds). In its traces, half of those writes were to shared volumes, and a read during the disk's restart outranked the write with a ballot.
+Now only ordinary volumes count, the clients stay down until the disk has registered, and overwrites and drains are rarer.
 
 ## Tests that changed with the later fixes and the work on speed
 
@@ -46,9 +82,9 @@ These are the changes after commit 2872b97c. An independent tester (a model) fou
 | Nine scripts of `tests/known_bugs` | Deleted with their fixes. Two others moved to `fixed_bugs.txt`. | Partly: the simulation tests that replace most of them run no real processes. |
 | `NearlyFullTargetTest` | [Its bug is fixed](bugs/0.4-A25-overwrites-return-extents-to-drained-disk.md), so it is no expected failure any more. | No |
 | Ten scripts on paused drains, classes and making room | Deleted with their fixes; `stalled_move_test.cc`, `disk_class_test.cc` and `placement_test.cc` replace them. The planted bug `sweep_waits_for_grace_period` follows the changed code. | Partly: no real processes |
-| The new test of yielding in `copy_priority_test.cc` | It forces its targets, with other link rates and a limit of 25 s instead of 15. | Not comparable |
-| The new `DrainTailTest` cases of slow members and targets | Their fast links have 10 MB/s instead of 5, at which two of six seeds failed. | Yes |
-| The new `LargeSlowDiskDrainTest.DrainKeepsTheLatencyRatio` | After failures by 1 to 2 ms, it got a baseline of 120 s instead of 40, and then a drain of 3 of 24 disks instead of 5, other sizes, and a window of 30 s. | Yes; see below |
+| The new test of yielding in `copy_priority_test.cc` | It forces its targets, with other link rates and a limit of 25 s instead of 15. | Restored beside it |
+| The new `DrainTailTest` cases of slow members and targets | Their fast links have 10 MB/s instead of 5, at which two of six seeds failed. | Restored |
+| The new `LargeSlowDiskDrainTest.DrainKeepsTheLatencyRatio` | After failures by 1 to 2 ms, it got a baseline of 120 s instead of 40, and then a drain of 3 of 24 disks instead of 5, other sizes, and a window of 30 s. | Restored beside it |
 | `MissingEntryTest.ReplacedDiskWithoutAnyEntryStandsForNoMissingMember` | It required an unconfirmed extent beside a missing disk, and expected the replaced disk to count after that disk's removal. It now requires a confirmed extent without that disk in both cases. Two new tests require the wait where the other holders can be incomplete. | No |
 | The random simulation's migrations | A migration completes only after a flush of its source, as in qemu. The monitor has lost its exemption for a failed write of that source, and `OwnershipMonitorTest` now requires the rejection. | No |
 
@@ -62,7 +98,7 @@ A read that waits for a write cannot end before it, and does time out in seed 56
 
 The longer baseline is justified: it has less variance, and the limit is the same. The smaller drain is justified only in part. [The measurement](latency-ratio.md#reads-on-slow-disks) shows that the loss of five disks
 alone raises the read p99 to 1.23 to 1.27 times its former value, so the first workload could not judge the copying. But a client sees that ratio whatever its cause.
-The test thus shows a ratio below 1.25 for a drain of an eighth of such disks. For a fifth it is not reliably met, and no test shows that.
+The test thus shows a ratio below 1.25 for a drain of an eighth of such disks. `FiveSlowDisksDrainTest` drains a fifth.
 
 `test_salvage_without_entries_needs_force_beside_a_missing_log_after_a_rebuild` failed once. It repeated one `disk accept-salvage` for all disks, which stops at its first error.
 One attempt had accepted the first disk while the second was being reopened, so each later attempt stopped at the first. The test now names one disk in each command; its assertions are unchanged.

@@ -10,3 +10,4 @@ In two other runs, the gateway kept a revoked client's connection for 90 s. Thos
 **Fix.** A list of fewer than three witnesses is selected again for each request.
 
 **Test.** That test, which does not force the race. It passed 36 of 36 runs with the fix.
+`RevocationWitnessesTest.AreCachedOnlyOnceThreeServersHaveRegistered` forces it: three servers register at one instant, with a request before each.

@@ -8,4 +8,5 @@
 - **Fix.** [The map records each disk's incarnation](../disk-incarnations.md), and a disk that does not know it counts as salvaged. The model showed a further hole, also for real salvages: a pending
   write on the target of a move kept the discarded version from being disproved. A salvaged replica above the read floor now copies the highest version.
 - **Test.** `tests/simulation/incarnation_test.cc`, `spec/discard.pml` and `spec/incarnation.pml`. Half of the random simulation's rollbacks now use an image from before a restart.
+  The seeds from 125,000,000 on [find this bug](../tests-changed-with-the-fixes-of-0.4.md#the-random-simulation-and-three-losses) when the fix is removed.
 - **Cost.** [More waits, and a periodic commit](../disk-incarnations.md#cost).

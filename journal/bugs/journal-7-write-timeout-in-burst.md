@@ -11,7 +11,7 @@ readers of other volumes took every second turn meanwhile.
 The order of durability is unchanged.
 
 **Test.** `WriteLatencyTest`: beside eight readers, the slowest write takes 12 service times instead of 20, and in
-a burst of 24 writes at most 30 instead of 58.
+a burst of 24 writes 30 instead of 58. That held for half of the random sequences; in 25 rounds the slowest takes 37, which is an expected failure.
 
 **Result (simulated).** Among seeds 1 to 100,000, those of one heavy class were run: at most five hard disks, at
 least three clients with three workers each, four blocks and 15% writes. Before, 37 failed; afterwards 7.

@@ -45,6 +45,32 @@ def test_read_value_survives_the_loss_of_two_disks(start_cluster):
     check_first_block(reader, block)
 
 
+def test_read_waits_after_the_loss_of_two_of_three_disks_until_it_is_accepted(start_cluster):
+    cluster = start_cluster(servers=3, racks=3, disks_per_server=1, disk_size="64MiB", gateways=2)
+    create_filled_volume(cluster, "volume", MIB)
+    writer, reader = cluster.connect("volume"), cluster.connect("volume", gateway=1)
+    acknowledged_block, block = os.urandom(BLOCK_SIZE), os.urandom(BLOCK_SIZE)
+    writer.pwrite(acknowledged_block, 0)
+    cluster.pause_processes("storage-2")
+    writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(block)), 0)
+
+    def is_write_visible():
+        writer.poll(10)
+        return reader.pread(BLOCK_SIZE, 0) == block
+
+    wait_until(is_write_visible, "a read of the unacknowledged write")
+    cluster.kill_processes("gateway-0", "storage-2")
+    repair_from_survivor(cluster, "storage-2", ["storage-0", "storage-1"])
+    cookie = reader.aio_pread(nbd.Buffer(BLOCK_SIZE), 0)
+    wait_until(lambda: "accept-loss" in cluster.run("status", expected_status=None).stdout,
+               "the advice to accept the loss")
+    reader.poll(1000)
+    assert not reader.aio_command_completed(cookie), "the survivor lacks the value that was read"
+
+    cluster.run("volume", "accept-loss", "volume")
+    assert reader.pread(BLOCK_SIZE, 0) == acknowledged_block
+
+
 def test_discarded_write_stays_discarded_after_the_loss_of_two_disks(start_cluster):
     cluster = start_cluster(servers=4, racks=4, disks_per_server=1, disk_size="64MiB", gateways=2,
                             extent_size="1MiB")

@@ -26,8 +26,7 @@ add_sharded_test(simulation_harness simulation_test 96)
 # An open bug; see journal/bugs/0.4-seeds-375-564-read-timeout-in-burst.md.
 add_test(NAME simulation_seeds
          COMMAND simulate --count 1000
-                 --expect-failure 375 "read of block=23 failed for io_timeout=0.3s"
-                 --expect-failure 564 "read of block=0 failed for io_timeout=0.3s")
+                 --expect-failure 375 "read of block=0 failed for io_timeout=0.3s")
 add_test(NAME simulation_seeds_unexpected_pass COMMAND simulate --seed 1 --expect-failure 1 timeout)
 add_test(NAME simulation_seeds_unexpected_message
          COMMAND simulate --seed 375 --expect-failure 375 "not linearizable")
@@ -37,6 +36,9 @@ add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 -
 add_test(NAME simulation_seeds_size_limits COMMAND simulate --seed 250000000 --count 20)
 add_test(NAME simulation_seeds_write_log COMMAND simulate --seed 500000000 --count 200)
 add_test(NAME simulation_seeds_flash COMMAND simulate --seed 750000000 --count 100)
+add_test(NAME simulation_seeds_returning_disks COMMAND simulate --seed 125000000 --count 60)
+add_test(NAME simulation_seeds_large_rings COMMAND simulate --seed 625000000 --count 40)
+add_test(NAME simulation_seeds_large_flash_rings COMMAND simulate --seed 875000000 --count 20)
 add_test(NAME simulation_determinism_write_log
          COMMAND simulate --seed 500000000 --count 3 --check-determinism)
 add_test(NAME simulation_determinism COMMAND simulate --count 10 --check-determinism)

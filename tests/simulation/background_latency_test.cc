@@ -73,7 +73,6 @@ TEST_F(LargeSlowDiskDrainTest, DrainKeepsTheLatencyRatio) {
   run_loads({{.rate = 150, .volume_count = 1, .block_count = 16384}}, [&]() -> Task<Result<void>> {
     inject_all_disks({.latency = 40ms});
     co_await sleep_for(130s);
-    // Without a fifth of these disks, the read p99 stays at its limit even after the drain.
     EVAC_CO_TRY(co_await start_drain(8));
     const size_t copy_count = count_undrained_copies();
     co_await sleep_for(30s);
@@ -85,6 +84,44 @@ TEST_F(LargeSlowDiskDrainTest, DrainKeepsTheLatencyRatio) {
               1.25 * get_latency_ms(is_write, 0.99, 10s, 130s))
         << is_write;
   }
+}
+
+/// A drain of 5 of 24 slow disks.
+class FiveSlowDisksRun : public BackgroundLatencyTest {
+ public:
+  FiveSlowDisksRun() : BackgroundLatencyTest(8, 4 * kGiB, DiskModel::hdd, 16) {}
+
+  void run_drain(Duration start_delay) {
+    run_loads({{.rate = 150, .volume_count = 1, .block_count = 4096}}, [&]() -> Task<Result<void>> {
+      inject_all_disks({.latency = 40ms});
+      co_await sleep_for(130s + start_delay);
+      EVAC_CO_TRY(co_await start_drain());
+      const size_t copy_count = count_undrained_copies();
+      co_await sleep_for(40s);
+      EXPECT_LT(count_undrained_copies(), copy_count / 4);
+      co_return {};
+    });
+  }
+
+  double get_p99_ratio(bool is_write) const {
+    return static_cast<double>(get_latency_ms(is_write, 0.99, 130s, 170s)) /
+           static_cast<double>(get_latency_ms(is_write, 0.99, 10s, 130s));
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(FiveSlowDisksDrainTest, DrainKeepsTheLatencyRatio) {
+  // The write p99 of one run is about 230 ms, or rarely 290.
+  double write_ratio_sum = 0;
+  for (const Duration start_delay : {0ms, 1ms}) {
+    FiveSlowDisksRun run;
+    run.run_drain(start_delay);
+    EXPECT_LT(run.get_p99_ratio(false), 1.25);
+    write_ratio_sum += run.get_p99_ratio(true);
+  }
+  EXPECT_LT(write_ratio_sum / 2, 1.25);
 }
 
 class LargeExtentLatencyTest : public BackgroundLatencyTest {

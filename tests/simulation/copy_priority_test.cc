@@ -232,5 +232,65 @@ TEST_F(CopyYieldingTest, DrainContinuesBesideUrgentCopyThatIsLimitedByItsOwnSour
   });
 }
 
+/// With two flagged disks, the other three are the only sources and targets.
+class HealthySourceYieldingTest : public ScriptedClusterTest {
+ protected:
+  static constexpr uint32_t kExtentBlocks = 1024;
+  static constexpr uint32_t kExtentCount = 8;
+
+  HealthySourceYieldingTest()
+      : ScriptedClusterTest({.server_count = 5,
+                             .rack_count = 5,
+                             .disks_per_server = 1,
+                             .disk_size = 1024 * kMiB,
+                             .extent_blocks = kExtentBlocks}) {}
+
+  static Task<Result<void>> fill_extent(Volume& volume, uint64_t extent_index) {
+    for (uint64_t index = 0; index < kExtentBlocks; ++index) {
+      EVAC_CO_TRY(co_await volume.write((extent_index * kExtentBlocks + index) * kBlockSize,
+                                        make_block(1)));
+    }
+    co_return {};
+  }
+};
+
+TEST_F(HealthySourceYieldingTest, DrainContinuesBesideUrgentCopyThatIsLimitedByItsOwnSource) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const VolumeId id =
+        EVAC_CO_TRY(co_await create_volume(client, "volume",
+                                           uint64_t{kExtentCount} * kExtentBlocks * kBlockSize))
+            .id;
+    const ReplicaSet urgent_set = map.find_entry({id, 0})->current;
+    std::vector<DiskId> shared_disks;
+    ExtentId ordinary{id, 0};
+    while (shared_disks.size() != 2 && ++ordinary.index < kExtentCount) {
+      shared_disks.clear();
+      std::ranges::copy_if(urgent_set, std::back_inserter(shared_disks),
+                           [&](DiskId disk) { return map.find_entry(ordinary)->has_member(disk); });
+    }
+    EVAC_CHECK(shared_disks.size() == 2);
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await fill_extent(*volume, 0));
+    EVAC_CO_TRY(co_await fill_extent(*volume, ordinary.index));
+
+    // The urgent extent has one healthy member, and the ordinary extent also has a faster one.
+    const DiskId slow_source = shared_disks[0];
+    std::vector<DiskId> flagged_disks(urgent_set.begin(), urgent_set.end());
+    std::erase(flagged_disks, slow_source);
+    const ReplicaSet ordinary_set = map.find_entry(ordinary)->current;
+    for (const DiskId disk : ordinary_set) {
+      fabric.limit_bandwidth(get_server(disk).get_host(), disk == slow_source ? 2e6 : 12e6);
+    }
+    const TimePoint start_time = get_now();
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::drain, flagged_disks}));
+    while (map.find_entry(ordinary)->has_member(shared_disks[1])) co_await sleep_for(10ms);
+    // It takes 8.4 s, and over 13 s if it yields.
+    EXPECT_LT((get_now() - start_time) / 1s, 11);
+    EXPECT_EQ(map.find_entry({id, 0})->current, urgent_set);
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation::copy_priority_test

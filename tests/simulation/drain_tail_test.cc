@@ -1,5 +1,7 @@
 // The copies that would end last in a drain: on slow links, repeated, or interrupted.
 
+#include <gmock/gmock.h>
+
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation::drain_tail_test {
@@ -127,19 +129,42 @@ class SecondSourceTest : public DrainTailTest {
     co_return seconds;
   }
 
+  /// The second source begins with the last blocks.
+  static Task<Result<void>> write_last_block(VolumeClient& client, uint8_t value) {
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    co_return co_await volume->write(kLargeCopySize - kBlockSize, make_block(value));
+  }
+
   /// Both values of `member_index` must run, because either member can be the second source.
   void drain_beside_corrupt_member(size_t member_index) {
     run_client([&](VolumeClient& client) -> Task<Result<void>> {
       EVAC_CO_TRY(co_await create_full_extent(client, kLargeBlockCount));
-      // The second source begins with the last blocks.
-      const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-      EVAC_CO_TRY(co_await volume->write(kLargeCopySize - kBlockSize, make_block(5)));
+      EVAC_CO_TRY(co_await write_last_block(client, 5));
       corrupt_blocks(entry.current[0], 5);
       corrupt_blocks(entry.current[member_index], 5);
       co_await drain_over_slow_links(client);
       EXPECT_GE(find_pages(target_, 5).size(), kBlockSize / kPageSize);
       co_return {};
     });
+  }
+
+  /// Makes `entry.current[1]` the first source of one copy, and `entry.current[2]` the second.
+  /// Each block must be copied once, and no poll may fail.
+  Task<Result<DiskId>> copy_without_retry(VolumeClient& client) {
+    const DiskId target = EVAC_CO_TRY(co_await open_transition(client));
+    for (const DiskId disk : entry.current) limit_link(disk, kLinkRate);
+    const SynchronizeRequest request{.preferred_source = entry.current[1], .ignores_pause = true};
+    const TimePoint start_time = get_now();
+    while (true) {
+      const auto response =
+          EVAC_CO_TRY(co_await call_replica(client, target, Generation::none, request));
+      if (!response.is_complete) continue;
+      EXPECT_EQ(response.copied_block_count, kLargeBlockCount);
+      EXPECT_FALSE(response.possible_holders);
+      break;
+    }
+    EXPECT_LT(to_seconds(get_now() - start_time), kLargeCopySize / kLinkRate);
+    co_return target;
   }
 
  private:
@@ -159,12 +184,37 @@ TEST_F(SecondSourceTest, BlockThatOnlyThirdMemberHasIsCopied) { drain_beside_cor
 
 TEST_F(SecondSourceTest, BlockThatOnlySecondMemberHasIsCopied) { drain_beside_corrupt_member(2); }
 
+TEST_F(SecondSourceTest, FirstSourceSuppliesBlockThatIsOutdatedOnSecondSource) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_full_extent(client, kLargeBlockCount));
+    EVAC_CO_TRY(co_await write_last_block(client, 5));
+    const Generation generation = map.find_volume(extent.volume)->generation;
+    const Buffer data = make_block(6);
+    const Block block{kLargeBlockCount - 1,
+                      {std::to_underlying(generation), 1'000'000},
+                      compute_crc32c(data.get_span()),
+                      data};
+    for (const DiskId disk : {entry.current[0], entry.current[1]}) {
+      EVAC_CO_TRY(
+          co_await call_replica(client, disk, generation, WriteBlockRequest{.block = block}));
+    }
+    corrupt_blocks(entry.current[0], 6);
+    const DiskId target = EVAC_CO_TRY(co_await copy_without_retry(client));
+    EXPECT_GE(find_pages(target, 6).size(), kBlockSize / kPageSize);
+    EXPECT_THAT(find_pages(target, 5), testing::IsEmpty());
+    // A read of the flagged member would have found the damage, and had the block rewritten.
+    co_await sleep_for(kStartTime);
+    EXPECT_THAT(find_pages(entry.current[0], 6), testing::IsEmpty());
+    co_return {};
+  });
+}
+
 TEST_F(DrainTailTest, CopyLeavesTargetWhoseLinkIsMuchSlowerThanThoseOfOtherServers) {
   script_timeout = 10min;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await fill_extents_of_one_disk(client));
     const DiskId flagged = entry.current[0];
-    for (const auto& [disk, record] : map.get_disks()) limit_link(disk, 1e7);
+    for (const auto& [disk, record] : map.get_disks()) limit_link(disk, 5e6);
     TaskScope commands;
     co_await start_drain(client, {flagged}, commands);
     const DiskId slow_target = get_target();
@@ -190,7 +240,7 @@ void DrainTailTest::drain_beside_slow_catch_up(bool has_resets) {
     EVAC_CO_TRY(co_await fill_extent(client, 0));
     // The missed writes take that link 112 s.
     for (const auto& [disk, record] : map.get_disks())
-      limit_link(disk, disk == slow_member ? 3e5 : 1e7);
+      limit_link(disk, disk == slow_member ? 3e5 : 5e6);
     get_server(slow_member).resume_process();
     co_await sleep_for(kStartTime);
     EXPECT_TRUE(contains_disk(map.find_entry(extent)->get_write_set(), slow_member));

@@ -96,6 +96,23 @@ TEST_F(FullMemberReturnTest, MapStopsChangingIfNeitherDiskHasSpace) {
   });
 }
 
+TEST_F(FullMemberReturnTest, NewReaderReadsAllBlocksIfNeitherDiskHasSpace) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await create_tested_volume(client));
+    EVAC_CO_TRY(co_await write_blocks(*volume, kFittingBlockCount, 1));
+    get_server(full_disk).stop_process(StopKind::kill);
+    for (uint64_t index = kFittingBlockCount; index < kBlockCount; ++index) {
+      EVAC_CO_TRY(co_await volume->write(index * kBlockSize, make_block(2)));
+    }
+    get_server(full_disk).start_process();
+    co_await sleep_for(3 * kStartTime);
+
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kBlockCount - 1)), 2);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 0)), 1);
+    co_return co_await write_blocks(*volume, kFittingBlockCount, 3);
+  });
+}
+
 TEST_F(FullMemberReturnTest, OverwritesReturnToAnEvictedMemberThatIsDraining) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await create_tested_volume(client));

@@ -262,7 +262,9 @@ class SharedFloorTest : public SharedWriteOrderTest {
       outage.spawn(run_outage());
     };
     const auto probe_peer = [&]() -> Task<bool> { co_return !has_started || stays_open; };
-    volume->set_write_gate({.hold_abandoned_write = start_outage, .probe_peer = probe_peer});
+    WriteGate gate{.hold_abandoned_write = start_outage};
+    if (has_probe) gate.probe_peer = probe_peer;
+    volume->set_write_gate(std::move(gate));
     if (is_trim) co_return co_await volume->write_zeroes(0, 2 * kBlockSize);
     co_return co_await volume->write(kBlockSize, make_block(3));
   }
@@ -286,6 +288,7 @@ class SharedFloorTest : public SharedWriteOrderTest {
 
   /// False if the connection of `interrupt_write` closes after its first proof.
   bool stays_open = true;
+  bool has_probe = true;
 };
 
 TEST_F(SharedFloorTest, NoFloorOvertakesAWriteWithoutTrimPressure) {
@@ -318,6 +321,14 @@ TEST_F(SharedFloorTest, FenceStaysBehindRecentWritesWhateverTheClocksShow) {
 }
 
 TEST_F(SharedFloorTest, RepeatsOvertakenWriteThatEveryReplicaHasRefused) {
+  EXPECT_EQ(run_and_read([&](VolumeClient&, Volume& volume) {
+              return overtake_write(volume, false, false);
+            }),
+            3);
+}
+
+TEST_F(SharedFloorTest, RepeatsOvertakenWriteOfGateWithoutProbe) {
+  has_probe = false;
   EXPECT_EQ(run_and_read([&](VolumeClient&, Volume& volume) {
               return overtake_write(volume, false, false);
             }),

@@ -5,7 +5,6 @@
 #include "base/log.h"
 #include "config/revocation_file.h"
 #include "controller/services/record_wait.h"
-#include "controller/services/revocation_witnesses.h"
 #include "net/tls/certificate_registry.h"
 #include "net/tls/tls_files.h"
 #include "protocol/access.h"
@@ -252,17 +251,10 @@ Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocat
   if (response.digest != request.digest) {
     response.serials = options_.certificates->list_revoked_serials();
   }
-  if (!request.digest || controller_.cache.is_fresh()) response.witnesses = list_witnesses();
-  co_return response;
-}
-
-const std::vector<std::string>& RevocationService::list_witnesses() {
-  // The list of a cluster whose servers are still registering would leave a process without any.
-  if (get_now() >= witness_expiry_time_ || witnesses_.size() < kReplicaCount) {
-    witnesses_ = select_revocation_witnesses(controller_.get_map());
-    witness_expiry_time_ = get_now() + kRevocationPollInterval;
+  if (!request.digest || controller_.cache.is_fresh()) {
+    response.witnesses = witness_cache_.list_witnesses(controller_.get_map(), get_now());
   }
-  return witnesses_;
+  co_return response;
 }
 
 Task<Result<ListRevokedSerialsRequest::Response>> RevocationService::list_revoked_serials(

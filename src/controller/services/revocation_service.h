@@ -3,6 +3,7 @@
 #include "controller/controller.h"
 #include "controller/controller_state.h"
 #include "controller/fleet/process_monitor.h"
+#include "controller/services/revocation_witnesses.h"
 #include "protocol/certificate_messages.h"
 #include "protocol/key_messages.h"
 
@@ -51,7 +52,6 @@ class RevocationService {
   /// Records the `serials` that `server` names, and returns those that another one names too.
   std::vector<std::string> corroborate_serials(const std::string& server,
                                                const std::vector<std::string>& serials);
-  const std::vector<std::string>& list_witnesses();
   std::vector<std::string> list_unconfirmed_names(const RevokeCertificatesRequest& request) const;
 
   ControllerState& controller_;
@@ -65,9 +65,7 @@ class RevocationService {
   std::set<std::string> reporting_servers_;
   /// By certificate name: the unknown serials of a storage server's latest request without etcd.
   std::map<std::string, std::set<std::string>> named_serials_;
-  /// Cached, because their selection visits every disk.
-  std::vector<std::string> witnesses_;
-  TimePoint witness_expiry_time_;
+  RevocationWitnessCache witness_cache_;
   TaskScope tasks_;
 };
 

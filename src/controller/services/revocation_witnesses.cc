@@ -1,5 +1,7 @@
 #include "controller/services/revocation_witnesses.h"
 
+#include "protocol/certificate_messages.h"
+
 namespace evac {
 
 std::vector<std::string> select_revocation_witnesses(const MapState& state) {
@@ -16,6 +18,16 @@ std::vector<std::string> select_revocation_witnesses(const MapState& state) {
     if (addresses.size() < kMaximumWitnessCount) addresses.emplace_back(address);
   }
   return addresses;
+}
+
+const std::vector<std::string>& RevocationWitnessCache::list_witnesses(const MapState& state,
+                                                                       TimePoint now) {
+  // The list of a cluster whose servers are still registering would leave a process without any.
+  if (now >= expiry_time_ || witnesses_.size() < kReplicaCount) {
+    witnesses_ = select_revocation_witnesses(state);
+    expiry_time_ = now + kRevocationPollInterval;
+  }
+  return witnesses_;
 }
 
 }  // namespace evac

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "map/ballot.h"
+
 namespace evac::simulation {
 namespace {
 
@@ -16,6 +18,11 @@ std::optional<BlockValue> parse_block(const Block& block) {
 Version find_version(const std::map<BlockAddress, Version>& versions, BlockAddress address) {
   const auto found = versions.find(address);
   return found == versions.end() ? Version{} : found->second;
+}
+
+BlockValue find_value(const std::map<Layer, BlockValue>& values, Layer limit) {
+  const auto next = values.upper_bound(limit);
+  return next == values.begin() ? BlockValue{} : std::prev(next)->second;
 }
 
 }  // namespace
@@ -78,6 +85,11 @@ void CopyMonitor::check_all_blocks() {
   for (auto& [address, block] : blocks_) check_block(address, block);
 }
 
+Task<BlockAddress> CopyMonitor::wait_for_new_write() {
+  co_await write_received_.wait();
+  co_return last_written_address_;
+}
+
 void CopyMonitor::exempt_disk(Uuid disk) {
   DiskContents& contents = disks_.at(disk);
   if (!contents.exempt_versions) contents.exempt_versions.emplace();
@@ -115,7 +127,10 @@ bool CopyMonitor::has_surviving_versions(ExtentId extent) const {
 }
 
 void CopyMonitor::clear_exemptions() {
-  for (auto& [uuid, disk] : disks_) disk.exempt_versions.reset();
+  for (auto& [uuid, disk] : disks_) {
+    disk.exempt_versions.reset();
+    disk.exempt_values.clear();
+  }
   faulty_log_hosts_.clear();
 }
 
@@ -191,6 +206,7 @@ void CopyMonitor::observe_close(BlockStore& store) {
   update_exempt_versions(disk);
   for (const auto& [address, block] : blocks_) {
     disk.closed_versions[address] = get_durable_version(disk, address);
+    disk.closed_values[address] = get_layer_values(disk, address);
   }
   disk.store = nullptr;
 }
@@ -242,6 +258,12 @@ void CopyMonitor::record_version(BlockAddress address, Version version,
               version, value.value_or(BlockValue{}));
   const auto [written, is_new] = blocks_[address].versions.try_emplace(
       version, simulator_.get_elapsed(), value.value_or(BlockValue{}), Duration::max());
+  const VolumeRecord* const volume = map_.find_volume(address.extent.volume);
+  if (is_new && value != BlockValue{} && !is_ballot(version) && volume != nullptr &&
+      !volume->is_shared) {
+    last_written_address_ = address;
+    write_received_.notify_all();
+  }
   if (written->second.value != value) {
     simulator_.report_failure(
         fmt::format("one version has two contents: {} version={}", format_block(address), version));
@@ -291,7 +313,26 @@ void CopyMonitor::update_exempt_versions(DiskContents& disk) {
   for (const auto& [address, block] : blocks_) {
     Version& version = (*disk.exempt_versions)[address];
     version = std::max(version, get_durable_version(disk, address));
+    disk.exempt_values[address].insert(get_layer_values(disk, address));
   }
+}
+
+CopyMonitor::LayerValues CopyMonitor::get_layer_values(const DiskContents& disk,
+                                                       BlockAddress address) const {
+  if (disk.store == nullptr) {
+    const auto values = disk.closed_values.find(address);
+    return values == disk.closed_values.end() ? LayerValues() : values->second;
+  }
+  const std::map<Version, WrittenVersion>& versions = blocks_.at(address).versions;
+  LayerValues values;
+  for (const BlockInfo& record : disk.store->get_record_table(address.extent, address.index, 1)) {
+    const BlockInfo stored =
+        disk.store->get_version_info(address.extent, address.index, record.layer);
+    const auto written = versions.find(stored.version);
+    const bool has_data = stored.state != BlockState::zero && written != versions.end();
+    values[record.layer] = has_data ? written->second.value : BlockValue{};
+  }
+  return values;
 }
 
 size_t CopyMonitor::count_copies(BlockAddress address, Version version, bool counts_exempt) {
@@ -322,13 +363,24 @@ size_t CopyMonitor::count_snapshot_copies(BlockAddress address, Layer limit,
   const BlockRecord& block = blocks_.at(address);
   const FoundEntry entry = map_.find_entry(address.extent);
   if (entry == nullptr) return 0;
-  size_t copy_count = std::ranges::count_if(
-      disks_, [&](const auto& disk) { return counts_exempt && disk.second.exempt_versions; });
+  const auto has_contents = [&](const LayerValues& values) {
+    return find_value(values, limit) == block.snapshot_values.at(limit);
+  };
+  size_t copy_count = 0;
+  for (const auto& [uuid, disk] : disks_) {
+    if (!counts_exempt || !disk.exempt_versions) continue;
+    const auto history = disk.exempt_values.find(address);
+    if ((history != disk.exempt_values.end() &&
+         std::ranges::any_of(history->second, has_contents)) ||
+        has_contents(get_layer_values(disk, address))) {
+      ++copy_count;
+    }
+  }
   for (const DiskId id : entry->get_members()) {
     const DiskContents& disk = disks_.at(map_.get_disks().at(id).uuid);
     if (disk.is_lost || (disk.exempt_versions && counts_exempt)) continue;
     if (disk.store == nullptr) {
-      ++copy_count;
+      if (has_contents(get_layer_values(disk, address))) ++copy_count;
       continue;
     }
     const BlockInfo stored = disk.store->get_version_info(address.extent, address.index, limit);

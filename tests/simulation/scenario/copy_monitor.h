@@ -40,6 +40,11 @@ class CopyMonitor : public StoreObserver {
   void remove_snapshot(VolumeId volume, Layer limit);
   void remove_volume(VolumeId volume);
   void check_all_blocks();
+  /// Returns at the instant at which the first store receives a write to an ordinary volume.
+  Task<BlockAddress> wait_for_new_write();
+  Version get_durable_version(Uuid disk, BlockAddress address) const {
+    return blocks_.contains(address) ? get_durable_version(disks_.at(disk), address) : Version{};
+  }
 
   void exempt_disk(Uuid disk);
   /// Exempts a disk that opens as salvaged while it is bound to the ring of `host`, or is `host`.
@@ -85,6 +90,8 @@ class CopyMonitor : public StoreObserver {
     /// By limit.
     std::map<Layer, BlockValue> snapshot_values;
   };
+  /// The contents of one block on one disk, by the lowest limit that reads them.
+  using LayerValues = std::map<Layer, BlockValue>;
   struct DiskContents {
     /// Null while the disk is closed.
     BlockStore* store = nullptr;
@@ -92,13 +99,17 @@ class CopyMonitor : public StoreObserver {
     std::vector<Uuid> possible_hosts;
     /// What the store reported when it was closed.
     std::map<BlockAddress, Version> closed_versions;
+    std::map<BlockAddress, LayerValues> closed_values;
     /// Present while the disk is exempt: the highest versions that it has reported.
     std::optional<std::map<BlockAddress, Version>> exempt_versions;
+    /// All contents that it has had while exempt.
+    std::map<BlockAddress, std::set<LayerValues>> exempt_values;
   };
 
   static std::optional<Version> find_write_version(const BlockRecord& block, WriteId id,
                                                    Duration start);
   Version get_durable_version(const DiskContents& disk, BlockAddress address) const;
+  LayerValues get_layer_values(const DiskContents& disk, BlockAddress address) const;
   bool is_floor(ExtentId extent, const Block& block) const {
     return block.data.empty() && floors_.contains({extent, block.version});
   }
@@ -106,7 +117,7 @@ class CopyMonitor : public StoreObserver {
                       const std::optional<BlockValue>& value);
   void update_exempt_versions(DiskContents& disk);
   size_t count_copies(BlockAddress address, Version version, bool counts_exempt);
-  /// Every exempt disk and every closed member counts as a copy if `counts_exempt` is set.
+  /// An exempt disk that has held the contents counts as a copy if `counts_exempt` is set.
   size_t count_snapshot_copies(BlockAddress address, Layer limit, bool counts_exempt) const;
   Result<void> check_retained_versions(DiskId id, const BlockStore& store, ExtentId extent) const;
   void check_block(BlockAddress address, BlockRecord& block);
@@ -119,6 +130,8 @@ class CopyMonitor : public StoreObserver {
   std::map<Uuid, bool> faulty_log_hosts_;
   std::set<VolumeId> deleted_volumes_;
   std::set<std::pair<ExtentId, Version>> floors_;
+  ProcessSignal write_received_;
+  BlockAddress last_written_address_;
   bool is_reclamation_forced_ = false;
   int reservation_count_ = 0;
 };

@@ -41,6 +41,7 @@ Task<void> DiskFaults::delay_flash_device(const Target& target) {
 }
 
 Task<void> DiskFaults::roll_back_disk() {
+  if (testbed_.plan.restores_original_disks) co_return co_await roll_back_temporarily();
   for (Target& target : draw_targets(1)) {
     MemoryDisk old_image = *target.slot->image;
     // An image from before a restart has an earlier incarnation.
@@ -70,6 +71,35 @@ Task<void> DiskFaults::roll_back_disk() {
     co_await wait_until_recorded(target, false);
     co_await wait_until_healthy();
   }
+}
+
+Task<void> DiskFaults::roll_back_temporarily() {
+  std::vector<Target> targets = draw_targets(SIZE_MAX);
+  std::vector<MemoryDisk> images;
+  for (const Target& target : targets) images.push_back(*target.slot->image);
+  const BlockAddress address = co_await testbed_.monitor.wait_for_new_write();
+  TaskScope outage;
+  outage.spawn(process_faults_.stop_clients());
+  co_await sleep_for(simulator_.draw_duration(1ms, 200ms));
+  const auto holder = std::ranges::max_element(targets, {}, [&](const Target& target) {
+    return testbed_.monitor.get_durable_version(target.record.uuid, address);
+  });
+  MemoryDisk& other_image = images[holder - targets.begin()];
+  co_await exchange_image(*holder, other_image);
+  // An earlier read would find the disk absent, and outrank the write with a ballot.
+  outage.cancel_all();
+  co_await wait_until_healthy();
+  co_await sleep_for(simulator_.draw_duration(10ms, testbed_.plan.fault_phase / 6));
+  co_await exchange_image(*holder, other_image);
+  co_await wait_until_healthy();
+}
+
+Task<void> DiskFaults::exchange_image(Target target, MemoryDisk& other_image) {
+  log_message(LogLevel::debug, "fault: exchanging the image of {}", target.record.id);
+  target.record = testbed_.map.get_disks().at(target.record.id);
+  record_data_loss(target);
+  co_await restart_server(target, [&] { std::swap(*target.slot->image, other_image); });
+  co_await wait_until_recorded(target, false);
 }
 
 Task<void> DiskFaults::swap_disks() {

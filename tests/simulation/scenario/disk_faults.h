@@ -38,6 +38,10 @@ class DiskFaults {
   void record_log_fault(const Target& target, bool is_altered = false);
   /// Restarts the server without the device, which appears around the end of its disks' wait.
   Task<void> delay_flash_device(const Target& target);
+  /// Stops the clients when a write reaches its first disk. That disk is rolled back, and later
+  /// returns with the write.
+  Task<void> roll_back_temporarily();
+  Task<void> exchange_image(Target target, MemoryDisk& other_image);
   /// Chooses up to `count` different, registered disks that are alive.
   std::vector<Target> draw_targets(size_t count);
   Task<void> kill_targets(std::vector<Target> targets);

@@ -128,6 +128,19 @@ Task<void> ProcessFaults::delay_other_requests(const Machine& server) {
                      simulator_.draw_duration(100ms, 400ms));
 }
 
+Task<void> ProcessFaults::stop_clients() {
+  log_message(LogLevel::debug, "fault: stopping all clients");
+  for (Machine& client : testbed_.clients) {
+    testbed_.workload.record_fault(client.get_host());
+    testbed_.fabric.reset_connections(client.get_host(), 1);
+    client.stop_process(StopKind::power_loss);
+  }
+  const ScopeExit start([&] {
+    for (Machine& client : testbed_.clients) client.start_process();
+  });
+  co_await sleep_for(testbed_.plan.fault_phase);
+}
+
 Duration ProcessFaults::draw_fault_duration() {
   const Duration maximum = testbed_.plan.maximum_fault_duration;
   return simulator_.draw_duration(maximum / 100, maximum);

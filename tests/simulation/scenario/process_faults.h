@@ -29,6 +29,8 @@ class ProcessFaults {
   /// Holds back what the clients send to every server except `server`, but not for so long that
   /// they give up their connections.
   Task<void> delay_other_requests(const Machine& server);
+  /// Stops all clients until the task is cancelled, and drops their requests in flight.
+  Task<void> stop_clients();
   /// Waits for as long as one fault lasts.
   WaitAwaiter sleep_for_fault() { return sleep_for(draw_fault_duration()); }
 

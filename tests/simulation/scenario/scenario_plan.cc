@@ -102,6 +102,28 @@ void add_size_limits(Simulator& simulator, ScenarioPlan& plan) {
   plan.snapshot_interval = plan.fault_phase / 40;
 }
 
+void add_returning_disks(ScenarioPlan& plan) {
+  plan.restores_original_disks = true;
+  std::erase_if(plan.fault_kinds, [](FaultKind kind) { return kind >= FaultKind::kill_disk; });
+  plan.fault_kinds.insert(plan.fault_kinds.end(), plan.fault_kinds.size(),
+                          FaultKind::roll_back_disk);
+  // An overwrite or a move would hide the write that returns.
+  plan.volume_block_count = 24;
+  plan.write_probability = 0.15;
+  plan.range_probability = 0;
+  plan.operator_interval *= 10;
+  plan.maximum_fault_duration = 200ms;
+  // The original returns only after the cluster has recovered from the rollback.
+  plan.fault_phase += 10s;
+  plan.burst_period = plan.fault_phase / kBurstCount;
+}
+
+/// The rings get at least kMinimumQueueingRingSize frames.
+void enlarge_rings(ScenarioPlan& plan) {
+  plan.layout.disk_size = 64 * kMiB;
+  plan.filler_block_count = 0;
+}
+
 }  // namespace
 
 ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
@@ -154,9 +176,12 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed) {
     plan.fault_interval = plan.fault_phase / draw_option(simulator, {2, 4, 10});
     plan.maximum_fault_duration = plan.fault_phase;
   }
+  if (seed >= kFirstReturningDiskSeed && seed < kFirstSizeLimitSeed) add_returning_disks(plan);
   if (seed % 2 == 1) add_snapshots(simulator, plan);
-  if (const uint64_t number = seed % kFirstLongOutageSeed;
-      number >= kFirstSizeLimitSeed && number < kFirstWriteLogSeed) {
+  if (const uint64_t number = seed % kFirstLongOutageSeed; number >= kFirstWriteLogSeed) {
+    if (number % (kFirstFlashSeed - kFirstWriteLogSeed) >= kLargeRingSeedOffset)
+      enlarge_rings(plan);
+  } else if (number >= kFirstSizeLimitSeed) {
     add_size_limits(simulator, plan);
   }
   return plan;

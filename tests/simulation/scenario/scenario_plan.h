@@ -75,10 +75,14 @@ struct ScenarioPlan {
   /// The snapshots of the first volume that precede the faults.
   size_t initial_snapshot_count = 0;
   Revision first_revision{1};
+  /// A disk that was rolled back later returns with the contents that it had before the rollback.
+  bool restores_original_disks = false;
 };
 
 /// From this seed on, a fault can outlast the I/O timeout and the expiry of an absent owner.
 inline constexpr uint64_t kFirstLongOutageSeed = 1'000'000'000;
+/// From this seed up to kFirstSizeLimitSeed, disks return after a rollback.
+inline constexpr uint64_t kFirstReturningDiskSeed = 125'000'000;
 /// From this seed up to kFirstWriteLogSeed, and as far above kFirstLongOutageSeed, runs reach the
 /// limits of sizes.
 inline constexpr uint64_t kFirstSizeLimitSeed = 250'000'000;
@@ -87,6 +91,9 @@ inline constexpr uint64_t kFirstSizeLimitSeed = 250'000'000;
 inline constexpr uint64_t kFirstWriteLogSeed = 500'000'000;
 /// Likewise, each server also has a flash device.
 inline constexpr uint64_t kFirstFlashSeed = 750'000'000;
+/// From this far above kFirstWriteLogSeed and kFirstFlashSeed, the rings are large enough for
+/// batches and waiting writers.
+inline constexpr uint64_t kLargeRingSeedOffset = 125'000'000;
 
 ScenarioPlan draw_scenario_plan(Simulator& simulator, uint64_t seed);
 

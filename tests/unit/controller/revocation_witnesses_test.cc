@@ -20,5 +20,18 @@ TEST_F(RevocationWitnessesTest, AreNineOnlineServersFromAllRacks) {
             (std::vector<std::string>{"0", "10", "20", "2", "11", "21", "3", "12", "22"}));
 }
 
+TEST_F(RevocationWitnessesTest, AreCachedOnlyOnceThreeServersHaveRegistered) {
+  RevocationWitnessCache cache;
+  const TimePoint now = TimePoint() + 1s;
+  for (int server = 0; server < 3; ++server) {
+    EXPECT_EQ(cache.list_witnesses(get_map(), now).size(), server);
+    add_disk(server, server);
+  }
+  EXPECT_EQ(cache.list_witnesses(get_map(), now).size(), 3);
+  add_disk(3, 3);
+  EXPECT_EQ(cache.list_witnesses(get_map(), now).size(), 3);
+  EXPECT_EQ(cache.list_witnesses(get_map(), now + 1s).size(), 4);
+}
+
 }  // namespace
 }  // namespace evac::revocation_witnesses_test

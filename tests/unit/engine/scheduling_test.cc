@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "disk/engine/log/write_log.h"
+#include "support/expected_failure.h"
 #include "support/store_fixture.h"
 #include "support/storm_model.h"
 
@@ -317,6 +318,7 @@ TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCop
     const StormFigures before = StormModel(options).measure_phase(false);
     EXPECT_LE(before.read_p99_ms, 2 * alone.read_p99_ms);
     EXPECT_LE(before.write_p99_ms, 2 * alone.write_p99_ms);
+    EXPECT_KNOWN_FAILURE(EXPECT_LE(before.write_p99_ms, 1.5 * alone.write_p99_ms));
     const StormFigures during = StormModel(options).measure_phase(true);
     EXPECT_GE(during.copy_bytes_per_second, 1.5e6);
     EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "support/expected_failure.h"
 #include "support/logged_server.h"
 
 namespace evac::spill_test {
@@ -158,7 +159,12 @@ TEST(SpillTest, RoundSpillsItsRemainingBlocksOnceItIsUrgent) {
   SpillingServer server;
   server.write_sparse_extents(1);
   EXPECT_LE(server.count_destaging_seeks([&] { server.rewrite_sparse_extents_during_pause(); }), 2);
-  EXPECT_EQ(server.read(0, 0, make_extent(169)).value().version.minor, 2);
+  for (uint32_t extent = 100; extent < 170; ++extent) {
+    const Block block = server.read(0, 0, make_extent(extent)).value();
+    EXPECT_EQ(block.version.minor, 2);
+    EXPECT_TRUE(has_expected_data(block));
+  }
+  server.expect_blocks(1);
 }
 
 TEST(SpillTest, DirectWriteDoesNotAwaitAnUrgentRoundThatCannotSpill) {
@@ -166,7 +172,11 @@ TEST(SpillTest, DirectWriteDoesNotAwaitAnUrgentRoundThatCannotSpill) {
   server.fill_spill_area();
   server.write_sparse_extents(1);
   server.rewrite_sparse_extents_during_pause();
+  const TimePoint start_time = get_now();
   ASSERT_TRUE(server.write(0, make_data_block(0, 1), make_extent(30)));
+  // Its commit yields to the round for 24 service times.
+  EXPECT_LT((get_now() - start_time) / 1ms, 600);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT((get_now() - start_time) / 1ms, 300));
   // The round is still far from its end.
   server.runtime.run_for(300ms);
   EXPECT_GT(server.get_statistics(0).dirty_block_count, 0);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
 #include "support/store_fixture.h"
 
 namespace evac::write_latency_test {
@@ -66,6 +67,16 @@ TEST_F(WriteLatencyTest, BurstOfWritesPrecedesReadsOfBusyVolume) {
     runtime.run_for(20s);
   }
   EXPECT_LE(write_latency_, 20);
+}
+
+TEST_F(WriteLatencyTest, BurstOf24WritesPrecedesReadsOfBusyVolume) {
+  for (int round = 0; round < 25; ++round) {
+    start_load(first_extent_, false, 4, 0s, read_latency_);
+    start_load(second_extent_, true, 24, 2s, write_latency_);
+    runtime.run_for(20s);
+  }
+  EXPECT_LE(write_latency_, 45);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(write_latency_, 30));
 }
 
 TEST_F(WriteLatencyTest, OverdueWritesDelayReadsOfBusyVolumeForBoundedTime) {

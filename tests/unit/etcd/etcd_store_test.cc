@@ -152,6 +152,11 @@ TEST_F(EtcdStoreTest, AcceptsTheLargestTransactionAndRefusesALargerOnePermanentl
     const Result<Revision> revision = commit(transaction);
     return revision || revision.error().code == ErrorCode::conflict;
   });
+  const std::map<std::string, std::string> values = load_values();
+  EXPECT_EQ(values.size(), transaction.changes.size());
+  EXPECT_TRUE(std::ranges::all_of(transaction.changes, [&](const KeyValue& change) {
+    return values.contains(change.key) && values.at(change.key) == change.value;
+  }));
   transaction.changes.front().value->append(Transaction::kMaximumBytes, 'x');
   EXPECT_EQ(commit(transaction).error().code, ErrorCode::invalid_argument);
 }
