@@ -35,6 +35,8 @@ The lock's calendar time identifies it: the two clusters' times drift apart, so 
 The first version also took an earlier base, or none, and so rewrote the whole volume in each direction. Such a pull now has the last snapshot as its base, starts only from a complete secondary,
 and is refused unless the disks have room for three times the difference. That is a check and no reservation, so other writers can still fill the cluster during the pull.
 
+That change assumed that sizes ascend. After a failback the last snapshot can be the smaller one, and the same tester found zeros in the rest of the locked copy (tfix-7). The pull now reads that whole rest.
+
 **Test.** `test_snapshots_that_are_locked_after_a_pull_reach_the_secondary`, `test_late_lock_that_does_not_fit_leaves_the_secondary_complete`, and `PullPlanTest`.
 
 **Cost.** The secondary stores the difference to a skipped snapshot twice, and is partial during both copies. A controller of 0.4.0 ignores the locks until it is upgraded.

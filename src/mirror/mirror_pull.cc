@@ -139,13 +139,7 @@ class MirrorPull {
     const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await source_.get_client().open_volume(
         volume_name + '/' + later.name, {.volume_uuid = later.uuid}));
     const ChangedRanges changes = EVAC_CO_TRY(co_await list_changed_ranges(*source, snapshot.uuid));
-    ChangedRanges ranges;
-    for (const ChangedRange& range : changes) {
-      if (range.offset >= snapshot.size_bytes) break;
-      append_changed_range(
-          ranges, {range.offset, std::min(range.length, snapshot.size_bytes - range.offset)});
-    }
-    co_return ranges;
+    co_return reverse_changed_ranges(changes, later.size_bytes, snapshot.size_bytes);
   }
 
   Task<Result<void>> open_target(const VolumeRecord& copy, const SnapshotRecord& snapshot,

@@ -192,6 +192,22 @@ std::optional<SnapshotSet> find_common_set(std::span<const VolumeRecord> sources
   return std::nullopt;
 }
 
+ChangedRanges reverse_changed_ranges(const ChangedRanges& changes, uint64_t later_size_bytes,
+                                     uint64_t earlier_size_bytes) {
+  const uint64_t compared_end = earlier_size_bytes <= later_size_bytes
+                                    ? earlier_size_bytes
+                                    : later_size_bytes / kBlockSize * kBlockSize;
+  ChangedRanges ranges;
+  for (const ChangedRange& range : changes) {
+    if (range.offset >= compared_end) break;
+    append_changed_range(ranges,
+                         {range.offset, std::min(range.length, compared_end - range.offset)});
+  }
+  if (compared_end < earlier_size_bytes)
+    append_changed_range(ranges, {compared_end, earlier_size_bytes - compared_end});
+  return ranges;
+}
+
 std::vector<SnapshotRecord> list_missing_locks(const VolumeRecord& source, RetentionTime source_now,
                                                const VolumeRecord& copy, RetentionTime now) {
   std::vector<SnapshotRecord> snapshots;

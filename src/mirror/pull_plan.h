@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/changed_ranges.h"
 #include "map/snapshots.h"
 
 /// Selects the snapshots that secondaries pull; see "Mirrors" in docs/design/snapshot-creation.md.
@@ -30,6 +31,11 @@ struct PullPlan {
   /// Another pull has to follow at once.
   bool is_intermediate = false;
 };
+
+/// Returns the ranges to read from an earlier snapshot, given the `changes` of a later one since.
+/// The later one can be smaller after a failback, and lists nothing beyond its size.
+ChangedRanges reverse_changed_ranges(const ChangedRanges& changes, uint64_t later_size_bytes,
+                                     uint64_t earlier_size_bytes);
 
 /// Returns the snapshots of `source` whose locks outlast those of their copies.
 std::vector<SnapshotRecord> list_missing_locks(const VolumeRecord& source, RetentionTime source_now,

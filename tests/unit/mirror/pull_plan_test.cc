@@ -153,6 +153,15 @@ TEST_F(PullPlanTest, SecondaryIsCompleteBeforeEachSnapshotThatPrecedesItsLastOne
   EXPECT_EQ(pull_snapshots(), (Names{"(first)", "recent", "(second)", "recent"}));
 }
 
+TEST_F(PullPlanTest, ReverseChangesCoverWhatTheLaterSnapshotDoesNotList) {
+  constexpr uint64_t kLaterSize = 3 * kBlockSize + 512;
+  const ChangedRanges changes{{0, kBlockSize, true}, {2 * kBlockSize, kBlockSize + 512}};
+  EXPECT_EQ(reverse_changed_ranges(changes, kLaterSize, 2 * kBlockSize + 512),
+            (ChangedRanges{{0, kBlockSize}, {2 * kBlockSize, 512}}));
+  EXPECT_EQ(reverse_changed_ranges(changes, kLaterSize, 8 * kBlockSize),
+            (ChangedRanges{{0, kBlockSize}, {2 * kBlockSize, 6 * kBlockSize}}));
+}
+
 TEST_F(PullPlanTest, LockIsMissingUntilTheCopyHasItOrALongerOne) {
   const Uuid uuid = take_snapshot("monday");
   pull_snapshots();
