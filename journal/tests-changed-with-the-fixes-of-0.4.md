@@ -129,3 +129,8 @@ One attempt had accepted the first disk while the second was being reopened, so 
 - `test_dead_processes_are_named_until_they_return_or_are_forgotten` waits for the same `process list`. It failed once with only the dead controller missing,
   probably because each controller times an outage by its own reports, and the status had come from another.
 - The fixtures of `ListenerMonitorTest`, `VolumeLimiterTest` and `BackupDirectoryTest` have further options. Their former cases are unchanged.
+
+## A saturated host
+
+The integration step ran once at 52499e87 with six workers, beside builds that kept the load between 40 and 80 on 32 cores. Of 974 tests, only the set-up of `firewall_defeats_connection_reset.py` failed,
+probably because qemu had not opened its volume after 2 s. The script now waits for qemu's prompt first.

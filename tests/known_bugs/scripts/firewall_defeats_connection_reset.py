@@ -65,6 +65,8 @@ def check_read():
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
         )
         try:
+            # The prompt follows the open.
+            assert qemu.stdout.read(len("qemu-io> ")) == "qemu-io> "
             time.sleep(2)
             cluster.signal_process("gateway-0", signal.SIGSTOP)
             print("read 0 512", file=qemu.stdin, flush=True)
