@@ -124,10 +124,11 @@ One attempt had accepted the first disk while the second was being reopened, so 
 
 - `test_reader_certificate_backs_up_with_two_holds_of_its_own_name` expects the hold `backup-HASH@vault` instead of `vault` (archive-11), and checks the limit of two snapshots with that hold.
   It also checks the new limit of four holds, and that a label reaches no other certificate's hold.
-- `test_disaster_recovery.py` keeps its scaled daily snapshots for 15 minutes instead of 20, because its two policies added up to 262 snapshots (archive-7). None expires during the test.
+- `test_disaster_recovery.py` keeps its scaled daily snapshots for 15 minutes instead of 20, because its two policies added up to 262 snapshots (archive-7). None expires during the test. It follows the guide's new `daily` policy.
 - `test_waiting_backup_of_a_reader_replaces_the_hold_of_an_interrupted_one` imitates the interrupted backup with that hold too.
 - `test_dead_processes_are_named_until_they_return_or_are_forgotten` waits for the same `process list`. It failed once with only the dead controller missing,
   probably because each controller times an outage by its own reports, and the status had come from another.
+- Two tests of `test_dashboard.py` also check a removed disk's panel, and the whole text of an error.
 - The fixtures of `ListenerMonitorTest`, `VolumeLimiterTest` and `BackupDirectoryTest` have further options. Their former cases are unchanged.
 
 ## A saturated host

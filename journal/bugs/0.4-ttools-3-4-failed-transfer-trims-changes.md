@@ -10,5 +10,6 @@ The trims covered more blocks than had ever fitted: those of each attempt, and i
 **Fix.** A transfer frees only the blocks that its source has as zeros, which it would have freed in the end anyway.
 
 **What remains.** A pull that zeroes much of the last snapshot's data and also fills the cluster by overwriting other data of it leaves too little space for the revert, as in release 0.4. Only a revert that drops a layer would avoid that.
+`zeroing_pull_blocks_promotion.py` shows it with 80 MiB on disks of 128 MiB, of which the source zeroes a quarter.
 
 **Test.** `test_revert_that_does_not_fit_can_be_undone`. The tester's scripts for both cases pass.

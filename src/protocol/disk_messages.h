@@ -24,6 +24,17 @@ struct ShardIdentity {
   Uuid instance;
 };
 
+/// A server's exclusive right to format a drive, which another server can reach too. It ends with
+/// the registration of the new disk, or after `duration`.
+struct DriveClaim {
+  static constexpr size_t kPositionalFieldCount = 0;
+  static constexpr Duration kMaximumDuration = 30s;
+
+  /// Equal on all paths of a drive. Other drives can have it too.
+  std::string drive_key;
+  Duration duration = kMaximumDuration;
+};
+
 /// Asks a controller whether a shard may use its server's name and `disk`, before anything is
 /// written. ErrorCode::already_exists if a live process has either.
 struct CheckIdentityRequest {
@@ -35,12 +46,17 @@ struct CheckIdentityRequest {
     bool is_disk_removed = false;
     /// The map records the disk at another server, so the device can be an outdated copy of it.
     bool is_disk_relocated = false;
+    /// Has a DriveClaim on the disk or the drive, so the sender must not write to it.
+    std::string claiming_server;
   };
 
   ShardIdentity shard;
   std::optional<Uuid> disk;
   /// Of the drive; empty if the system reports none.
   std::string serial;
+  /// Claims the drive for `disk`, which the shard is about to format. Controllers of release 0.4
+  /// ignore it.
+  std::optional<DriveClaim> claim;
 };
 
 /// Starts or resumes overwriting a disk that was drained and removed, and returns the progress.

@@ -119,3 +119,13 @@ def test_release_of_an_absent_hold_fails(module_cluster):
     module_cluster.run("snapshot", "create", "released/first")
     module_cluster.run("snapshot", "hold", "released/first", "site-b")
     assert "site-b" in get_error(module_cluster, "snapshot", "release", "released/first", "site_b")
+
+
+def test_verify_takes_a_manifest_and_list_names_a_missing_base(module_cluster, tmp_path):
+    create_history(module_cluster, "orphan")
+    base, last = (Path(back_up(module_cluster, f"orphan/s{index}", tmp_path)["path"])
+                  for index in range(2))
+    module_cluster.run("backup", "verify", last.with_suffix(".json"))
+    base.unlink()
+    listing = module_cluster.run("backup", "list", "--directory", tmp_path)
+    assert f"without its base {base.name}" in listing.stderr

@@ -121,7 +121,7 @@ def test_page_follows_a_drain(browser, start_cluster):
     cluster.kill_processes("storage-2")
     wait_for_count(browser, "#exposure.high", 1)
     cluster.kill_processes("controller-0")
-    wait_for_text(browser, "#error", "Cannot update")
+    wait_for_text(browser, "#error", "Cannot update this page: the controller does not answer")
     wait_for_text(browser, "#health", "unknown")
     cluster.start_process("controller-0")
     wait_for_count(browser, "#error[hidden]", 1)
@@ -153,6 +153,8 @@ def test_page_advises_pulling_only_with_current_data_and_after_the_removal(brows
     wait_for_text(browser, "#pullable", "0 to remove, 1 removed")
     wait_for_text(browser, "#pullable", f"{disk['rack']} {disk['server']}")
     wait_for_text(browser, "#pullable", disk["serial"])
+    wait_for_text(browser, "#details", "Removed: pull it")
+    wait_for_text(browser, "#properties", disk["serial"])
 
 
 def test_page_lists_flash_devices(browser, start_cluster):
@@ -280,6 +282,36 @@ def test_details_take_the_focus_and_return_it(browser, large_cluster_mock):
     assert browser.switch_to.active_element.text == "Close"
     browser.switch_to.active_element.send_keys(Keys.ENTER)
     assert browser.switch_to.active_element == cell
+
+
+def test_back_closes_the_details_and_focuses_an_updated_row(browser, large_cluster_mock):
+    url, overview = large_cluster_mock
+    browser.get(url)
+    wait_for_text(browser, "#drains", "1 h 30 min")
+    browser.execute_script("document.querySelector('#drains button').click()")
+    overview["drain"]["remaining_seconds"] = 3599
+    wait_for_text(browser, "#drains tr", "59 min 59 s")
+    browser.back()
+    wait_for_count(browser, "#details[hidden]", 1)
+    assert browser.switch_to.active_element.text == "disk-1"
+
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", PHONE_METRICS | {"width": 320})
+    overflow_width = browser.execute_script(
+        "const e = document.querySelector('#drains').parentNode;"
+        "return e.scrollWidth - e.clientWidth")
+    browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    assert overflow_width == 0
+
+
+def test_page_shows_forecast_blocked_drain_and_offline_flagged_disks(browser, large_cluster_mock):
+    url, overview = large_cluster_mock
+    overview["status"]["capacity"] |= {
+        "stored_bytes": MIB, "limit_bytes": 2 * MIB, "seconds_until_full": 108.6}
+    overview["disks"][1] |= {"state": "offline", "flagged": True, "firmware": "single"}
+    browser.get(url)
+    wait_for_text(browser, "#capacity", "1 MiB of 2 MiB stored; full in 1 min 49 s")
+    wait_for_text(browser, "#remaining strong", "partly blocked")
+    wait_for_text(browser, "#batches", "1 of 1\t")
 
 
 def test_paused_page_shows_repair_time_and_notices_below_the_tiles(browser, large_cluster_mock):

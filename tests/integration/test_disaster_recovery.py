@@ -18,7 +18,7 @@ from snapshot_data import change_volume, connect_snapshot
 from volume_data import assert_contents, create_filled_volume
 
 GUIDE = (Path(__file__).parents[2] / "docs" / "guide" / "backup.md").read_text()
-SCALED_PERIODS = {"--every 1d --keep 7d --lock 3d": "--every 6s --keep 15m --lock 10m",
+SCALED_PERIODS = {"--every 1d --keep 30d --lock 14d": "--every 6s --keep 15m --lock 10m",
                   "--every 1m --keep 1h": "--every 2s --keep 2m"}
 BLOCK_COUNT = 16
 # The exit status is 1 if a killed run has already completed the change.

@@ -164,6 +164,40 @@ INSTANTIATE_TEST_SUITE_P(Fleets, RequestedCapacityTest,
                          testing::Values(std::pair(3, 3), std::pair(4, 2), std::pair(4, 3),
                                          std::pair(4, 4), std::pair(6, 6)));
 
+TEST(CapacityTest, RequestsNoFurtherCapacityWhileTheAddedDiskFills) {
+  Fleet fleet(1, 3, 3);
+  fleet.fill_disks(75);
+  ASSERT_TRUE(fleet.call_controller(ChangeDisksRequest{DiskAction::drain, {DiskId{1}}}));
+  fleet.wait_for_moves();
+  const BlockedWork blocked = fleet.get_blocked_work();
+  ASSERT_EQ(blocked.rack_shortfalls.size(), 1U);
+  fleet.set_copy_rate(kGiB / 10.0);
+  fleet.add_server("rack-0", blocked.byte_count);
+  fleet.run_for(10s);
+  ASSERT_GT(fleet.get_map().get_disk_extents(DiskId{1}).size(), 60U);
+  EXPECT_EQ(fleet.get_blocked_work().extent_count, 0U);
+  EXPECT_EQ(fleet.get_blocked_work().byte_count, 0U);
+}
+
+TEST(CapacityTest, RequestsCapacityInRacksThatRun) {
+  Fleet fleet(1, 8, 4);
+  fleet.fill_disks(70);
+  for (const char* server : {"server-0", "server-4"}) fleet.restart_server(server, 24h);
+  fleet.run_for(30s);
+  const BlockedWork blocked = fleet.get_blocked_work();
+  ASSERT_FALSE(blocked.rack_shortfalls.empty());
+  for (const auto& [rack, byte_count, disk_class] : blocked.rack_shortfalls) {
+    EXPECT_NE(rack, "rack-0");
+    fleet.add_shard({.server = "added-" + rack,
+                     .rack = rack,
+                     .firmwares = {"FW"},
+                     .capacity_bytes = byte_count});
+  }
+  fleet.run_for(30s);
+  for (const DiskId disk : {DiskId{1}, DiskId{5}})
+    EXPECT_EQ(fleet.get_map().get_disk_extents(disk).size(), 0U);
+}
+
 TEST(CapacityTest, MoveLeavesFirewalledTargetThatSharesRack) {
   Fleet fleet(1, 5, 5);
   fleet.fill_disks(1);

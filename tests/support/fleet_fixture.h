@@ -123,6 +123,15 @@ class FleetFixture : public testing::Test {
     }
   }
 
+  /// Opens a move of an extent of kVolume, whose targets are empty.
+  void start_move(uint32_t index, const ReplicaSet& next) {
+    ExtentPage page = get_map().decode_page({kVolume, index});
+    ExtentEntry& entry = page[index % kEntriesPerPage];
+    entry.epoch = Epoch{std::to_underlying(entry.epoch) + 1};
+    entry.next = next;
+    store_.apply_change(encode_record(make_page_key({kVolume, index}), page));
+  }
+
  private:
   class ScriptedStore final : public MapStore {
    public:

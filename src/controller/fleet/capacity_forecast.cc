@@ -26,12 +26,23 @@ std::optional<uint64_t> estimate_stored_bytes(const Fleet& fleet, const MapState
   double byte_count = 0;
   uint64_t assigned_bytes = 0;
   uint64_t class_assigned_bytes = 0;
+  // Most targets of moves are still empty. Any data on them makes the estimate a little too high.
+  boost::unordered_flat_map<DiskId, uint64_t> incoming_bytes;
+  for (const ExtentId extent : state.get_moving_extents()) {
+    const FoundEntry entry = state.find_entry(extent);
+    for (const DiskId disk : entry->get_members()) {
+      if (!contains_disk(entry->current, disk))
+        incoming_bytes[disk] += state.get_extent_size(extent.volume);
+    }
+  }
   for (const FleetDisk& disk : fleet.get_disks()) {
     if (!is_in_class(disk.record.kind, disk_class)) continue;
-    class_assigned_bytes += state.get_assigned_bytes(disk.record.id);
+    const uint64_t current_bytes =
+        state.get_assigned_bytes(disk.record.id) - incoming_bytes[disk.record.id];
+    class_assigned_bytes += current_bytes;
     if (!fleet.is_available(disk) || disk.report.usage.capacity_bytes == 0) continue;
     byte_count += static_cast<double>(disk.report.usage.get_committed_bytes());
-    assigned_bytes += state.get_assigned_bytes(disk.record.id);
+    assigned_bytes += current_bytes;
   }
   if (assigned_bytes == 0) return std::nullopt;
   const uint64_t total_bytes =

@@ -206,9 +206,9 @@ Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
 }
 
 void MoveScheduler::renew_budgets() {
-  const size_t target_count = renew_planned_budgets(controller_.fleet);
+  target_count_ = renew_planned_budgets(controller_.fleet);
   const uint64_t moves_per_disk = get_moves_per_disk(*controller_.get_map().get_cluster());
-  move_limit_ = std::min(std::max(target_count, kReplicaCount) * moves_per_disk, kMaximumMoves);
+  move_limit_ = std::min(std::max(target_count_, kReplicaCount) * moves_per_disk, kMaximumMoves);
   budget_renewal_time_ = get_now() + kRetryDelayPerDeferral * deferrals_.size();
   rebalancer_.set_scheduler_load(SchedulerLoad::queueing);
 }
@@ -347,7 +347,10 @@ Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
   progressed_.notify_all();
   if (result) {
     const auto deferral = deferrals_.find(extent);
-    if (deferral != deferrals_.end() && deferral->second.lacks_space()) deferrals_.erase(deferral);
+    if (deferral != deferrals_.end() && deferral->second.lacks_space()) {
+      if (deferral->second.target_count < target_count_) unblocking_target_count_ = target_count_;
+      deferrals_.erase(deferral);
+    }
     result = co_await running.move.execute();
   }
   if (result) {
@@ -364,6 +367,7 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
   Deferral& deferral = deferrals_[extent];
   deferral.kind = move.get_urgency().kind;
   deferral.size_bytes = move.get_size();
+  deferral.target_count = target_count_;
   if (deferral.isolated_member != move.get_isolated_member()) {
     deferral.isolated_member = move.get_isolated_member();
     deferral.isolation_start = get_now();
@@ -397,6 +401,11 @@ void MoveScheduler::summarize_moves(LeaderRecord& record) const {
     if (!deferral.blocking_error || deferral.kind > MoveKind::drain) continue;
     const auto running = moves_.find(extent);
     if (running != moves_.end() && running->second->move.is_copying()) continue;
+    // It only waits for its turn to try an added disk, which others use already.
+    if (deferral.lacks_space() &&
+        deferral.target_count < std::min(unblocking_target_count_, target_count_)) {
+      continue;
+    }
     if (blocked.extent_count++ == 0) blocked.reason = deferral.blocking_error->message;
     const DiskClass disk_class = get_disk_class(fleet, controller_.get_map(), extent.volume);
     if (disk_class) ++blocked.class_extent_counts[*disk_class];
@@ -407,7 +416,7 @@ void MoveScheduler::summarize_moves(LeaderRecord& record) const {
           deferral.kind == MoveKind::completion && entry->count_copy_sets_without(disk) > 0;
       if (needs_attention(fleet.get_disk(disk)) || contains_disk(entry->evicted, disk) ||
           has_missed_writes) {
-        shortfall.add_copy(disk, deferral.size_bytes.value_or(0), disk_class);
+        shortfall.add_copy(disk, deferral.size_bytes.value_or(0), disk_class, entry->current);
       }
     }
   }

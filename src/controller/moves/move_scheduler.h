@@ -49,6 +49,8 @@ class MoveScheduler {
     /// See ExtentMove::get_isolated_member. It has caused every failure since `isolation_start`.
     DiskId isolated_member = DiskId::none;
     TimePoint isolation_start;
+    /// `target_count_` at the last failure.
+    size_t target_count = 0;
     uint32_t size_reuse_count = 0;
     std::optional<uint64_t> size_bytes;
     /// Set if waiting alone will not help.
@@ -91,6 +93,10 @@ class MoveScheduler {
   std::vector<ExtentId> misplaced_extents_;
   size_t candidate_count_ = 0;
   size_t move_limit_ = 0;
+  /// The disks that had a planned budget at its last renewal.
+  size_t target_count_ = 0;
+  /// Its value when an added disk last took an extent that had lacked space.
+  size_t unblocking_target_count_ = 0;
   /// A further limit for drains, which rises gradually.
   double ramp_limit_ = 0;
   TimePoint ramp_time_ = get_now();

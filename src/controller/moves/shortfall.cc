@@ -32,8 +32,26 @@ size_t count_racks(const Fleet& fleet, DiskKind kind) {
 
 }  // namespace
 
-void Shortfall::add_copy(DiskId disk, uint64_t size_bytes, DiskClass disk_class) {
-  disk_bytes_[disk_class.value_or(fleet_.get_disk(disk).record.kind)][disk] += size_bytes;
+DiskId Shortfall::find_rack_disk(DiskId disk, std::span<const DiskId> members) {
+  // The server of a failed disk can run, and take a new one.
+  if (fleet_.get_disk(disk).record.presence != DiskPresence::offline) return disk;
+  const auto get_rack = [&](DiskId id) { return fleet_.get_domains().get_location(id).rack; };
+  if (online_disks_.empty()) {
+    for (const FleetDisk& other : fleet_.get_disks()) {
+      if (other.record.is_online()) online_disks_[get_rack(other.record.id)] = other.record.id;
+    }
+  }
+  if (online_disks_.contains(get_rack(disk))) return disk;
+  for (const auto& [rack, other] : online_disks_) {
+    if (std::ranges::count(members, rack, get_rack) == 0) return other;
+  }
+  return disk;
+}
+
+void Shortfall::add_copy(DiskId disk, uint64_t size_bytes, DiskClass disk_class,
+                         std::span<const DiskId> members) {
+  const DiskKind kind = disk_class.value_or(fleet_.get_disk(disk).record.kind);
+  disk_bytes_[kind][find_rack_disk(disk, members)] += size_bytes;
   largest_copy_bytes_ = std::max(largest_copy_bytes_, size_bytes);
 }
 

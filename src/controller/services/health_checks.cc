@@ -51,7 +51,8 @@ void check_absent_disks(const Fleet& fleet, const ClusterStatus& status, Checks&
   if (!offline_servers.empty()) {
     checks.push_back(
         {"offline_servers", CheckSeverity::info,
-         fmt::format("{} servers have offline disks: {}", offline_servers.size(),
+         fmt::format("{} {} offline disks: {}", offline_servers.size(),
+                     offline_servers.size() == 1 ? "server has" : "servers have",
                      summarize_names({offline_servers.begin(), offline_servers.end()})),
          status.min_copies == 0
              ? "Start them, or move their disks to running servers: they can hold last copies."
@@ -60,7 +61,8 @@ void check_absent_disks(const Fleet& fleet, const ClusterStatus& status, Checks&
   }
   if (!failed_disks.empty()) {
     checks.push_back({"failed_disks", CheckSeverity::info,
-                      fmt::format("{} disks have failed: {}", failed_disks.size(),
+                      fmt::format("{} {} failed: {}", failed_disks.size(),
+                                  failed_disks.size() == 1 ? "disk has" : "disks have",
                                   summarize_names(failed_disks)),
                       "Once `evac disk list --safe-to-pull` lists one, run `evac disk remove ID`, "
                       "and then pull it."});

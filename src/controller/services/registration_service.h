@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "controller/services/drive_claims.h"
 #include "protocol/disk_messages.h"
 #include "runtime/semaphore.h"
 
@@ -18,6 +19,7 @@ class RegistrationService {
                                                               const RpcServer::Peer& peer);
 
   ControllerState& controller_;
+  DriveClaims drive_claims_;
   /// Concurrent registrations of new disks would all choose the same ids and conflict.
   Semaphore id_allocation_{1};
   /// The timeouts are below the delay after which a request is also sent to another controller.

@@ -124,14 +124,16 @@ Json build_overview(std::string_view controller_name, const ClusterSnapshot& sna
 }
 
 Result<Json> build_disk_details(const ClusterSnapshot& snapshot, DiskId id) {
-  const auto disk =
-      std::ranges::find(snapshot.disks, id, [](auto& summary) { return summary.record.id; });
-  if (disk == snapshot.disks.end()) {
-    return make_error(ErrorCode::not_found, "unknown disk id '{}'; see `evac disk list`", id);
+  // A removed disk has yet to be pulled, so its location stays visible.
+  for (const auto* disks : {&snapshot.disks, &snapshot.recently_removed_disks}) {
+    const auto disk =
+        std::ranges::find(*disks, id, [](auto& summary) { return summary.record.id; });
+    if (disk == disks->end()) continue;
+    Json details = convert_to_json(*disk);
+    details["events"] = list_recent_events(snapshot, id);
+    return details;
   }
-  Json details = convert_to_json(*disk);
-  details["events"] = list_recent_events(snapshot, id);
-  return details;
+  return make_error(ErrorCode::not_found, "unknown disk id '{}'; see `evac disk list`", id);
 }
 
 }  // namespace evac

@@ -5,6 +5,7 @@
 #include "keys/cipher.h"
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
+#include "server/disks/drive_claim.h"
 #include "server/migration/disk_checker.h"
 #include "server/relocation_mark.h"
 
@@ -139,7 +140,7 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
     is_relocated = EVAC_CO_TRY(co_await check_disk_identity(path, *disk.superblock));
   } else {
     if (!is_added) EVAC_CO_TRY(co_await check_first_use(specification, disk.device != nullptr));
-    EVAC_CO_TRY(co_await format_device(specification, disk));
+    EVAC_CO_TRY(co_await format_device(specification, is_added, disk));
   }
   if (const auto paths = co_await update_used_paths(path); !paths) {
     log_message(LogLevel::warning, "cannot record the path of a disk: cause={}",
@@ -225,6 +226,10 @@ Task<Result<bool>> DiskOpener::check_disk_identity(std::string path, store::Supe
       request.serial = (co_await context_.inspector->read_label(path)).serial;
     identity = EVAC_CO_TRY(co_await call_until_answered(shard_.controllers, request));
   }
+  if (!identity.claiming_server.empty()) {
+    co_return make_error(ErrorCode::retry, "server={} has just formatted the device",
+                         identity.claiming_server);
+  }
   if (identity.is_disk_removed) {
     co_return make_error(ErrorCode::already_exists,
                          "the device holds a removed disk; overwrite its first and last MiB with "
@@ -252,34 +257,50 @@ Task<Result<void>> DiskOpener::check_first_use(DiskSpecification specification, 
                        specification.is_log_device ? "flash" : "disk");
 }
 
-Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
+Task<Result<void>> DiskOpener::format_device(DiskSpecification specification, bool is_added,
                                              IdentifiedDevice& disk) {
   std::optional<ClusterKey> cluster_key;
   if (options_.encrypts_new_disks) cluster_key = EVAC_CO_TRY(co_await keys_.wait_for_current_key());
-  std::optional<std::string> locked_serial;
+  std::optional<std::string> locked_key;
+  std::optional<CheckIdentityRequest> claim;
   const ScopeExit unlock([&] {
-    if (locked_serial) context_.survey.end_formatting(*locked_serial);
+    if (locked_key) context_.survey.end_formatting(*locked_key);
   });
+  DriveLabel label;
+  TaskScope claim_renewal;
   if (disk.device) {
     // Since it was found blank, the drive can have been formatted through another path.
-    DriveLabel label;
     if (context_.inspector != nullptr)
       label = co_await context_.inspector->read_label(specification.path);
-    for (const TimePoint deadline = get_now() + kIdentificationTimeout;
-         !context_.survey.start_formatting(label.serial); co_await sleep_for(10ms)) {
+    const std::string key = fmt::format("serial='{}' size_bytes={}", label.serial,
+                                        disk.device->get_properties().size_bytes);
+    for (const TimePoint deadline = get_now() + kIdentificationTimeout;; co_await sleep_for(10ms)) {
+      const std::optional<std::string> other =
+          context_.survey.start_formatting(key, specification.path);
+      if (!other) break;
       if (get_now() < deadline) continue;
       co_return make_error(ErrorCode::retry,
-                           "another device with serial='{}' is still being formatted",
-                           label.serial);
+                           "path={} is still being formatted, and can be the same drive, because "
+                           "it also has {}; detach it if it hangs",
+                           *other, key);
     }
-    locked_serial = label.serial;
+    locked_key = key;
+    // Drives without a serial number can all have one key. They would delay the start of a large
+    // cluster, and a hung one must not keep its claim.
+    if (is_added || !label.serial.empty()) {
+      claim = {get_identity(), get_random().draw_uuid(), label.serial, DriveClaim{key}};
+      EVAC_CO_TRY(co_await claim_drive(shard_.controllers, *claim, kIdentificationTimeout));
+      if (!label.serial.empty()) claim_renewal.spawn(renew_drive_claim(shard_.controllers, *claim));
+    }
     disk.superblock = EVAC_CO_TRY(co_await store::read_superblock(*disk.device));
   } else {
     disk = EVAC_CO_TRY(co_await identify_device(specification));
   }
+  const DeviceProperties& properties = disk.device->get_properties();
+  if (claim && (disk.superblock || properties.is_host_managed))
+    co_await release_drive_claim(shard_.controllers, *claim);
   if (disk.superblock)
     co_return make_error(ErrorCode::retry, "a disk has just appeared at the path");
-  const DeviceProperties& properties = disk.device->get_properties();
   if (properties.is_host_managed) {
     co_return make_error(ErrorCode::not_found,
                          "the device has host-managed zones, which accept no random writes");
@@ -287,9 +308,10 @@ Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
   store::Superblock& superblock = disk.superblock.emplace(
       store::make_superblock(shard_.view.get_cluster().id, shard_.view.get_cluster().extent_blocks,
                              properties.size_bytes));
+  if (claim) superblock.uuid = *claim->disk;
   if (specification.is_log_device) superblock.required_features |= store::kLogDeviceFeature;
   if (cluster_key && !properties.is_compact) {
-    if (locked_serial && may_hold_plaintext(records_, specification.path, *locked_serial)) {
+    if (locked_key && may_hold_plaintext(records_, specification.path, label.serial)) {
       log_message(LogLevel::info, "erasing the plaintext of a former disk: path={} size_bytes={}",
                   specification.path, properties.size_bytes);
       EVAC_CO_TRY(co_await store::erase_blank_device(*disk.device));

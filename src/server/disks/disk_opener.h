@@ -62,7 +62,8 @@ class DiskOpener {
   /// Returns true if the map records the disk at another server.
   Task<Result<bool>> check_disk_identity(std::string path, store::Superblock superblock);
   Task<Result<void>> check_first_use(DiskSpecification specification, bool has_device);
-  Task<Result<void>> format_device(DiskSpecification specification, IdentifiedDevice& disk);
+  Task<Result<void>> format_device(DiskSpecification specification, bool is_added,
+                                   IdentifiedDevice& disk);
   Task<Result<std::vector<std::string>>> update_used_paths(std::optional<std::string> added_path);
 
   ShardState& shard_;

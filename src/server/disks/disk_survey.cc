@@ -106,14 +106,16 @@ std::optional<uint32_t> DiskSurvey::find_assigned_shard(const std::string& path)
   return found != assigned_shards_.end() ? std::optional(found->second) : std::nullopt;
 }
 
-bool DiskSurvey::start_formatting(const std::string& serial) {
+std::optional<std::string> DiskSurvey::start_formatting(const std::string& drive_key,
+                                                        const std::string& path) {
   const std::scoped_lock lock(mutex_);
-  return formatting_serials_.insert(serial).second;
+  const auto [entry, is_inserted] = formatting_paths_.try_emplace(drive_key, path);
+  return is_inserted ? std::nullopt : std::optional(entry->second);
 }
 
-void DiskSurvey::end_formatting(const std::string& serial) {
+void DiskSurvey::end_formatting(const std::string& drive_key) {
   const std::scoped_lock lock(mutex_);
-  formatting_serials_.erase(serial);
+  formatting_paths_.erase(drive_key);
 }
 
 }  // namespace evac

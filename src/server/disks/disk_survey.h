@@ -51,10 +51,11 @@ class DiskSurvey {
   void assign_path(const std::string& path, uint32_t shard_index);
   std::optional<uint32_t> find_assigned_shard(const std::string& path) const;
 
-  /// Returns false while another device with that serial number, which may be empty, is being
-  /// formatted. It can be another path of the same drive.
-  bool start_formatting(const std::string& serial);
-  void end_formatting(const std::string& serial);
+  /// Returns another path with that DriveClaim::drive_key while it is being formatted, because it
+  /// can lead to the same drive.
+  std::optional<std::string> start_formatting(const std::string& drive_key,
+                                              const std::string& path);
+  void end_formatting(const std::string& drive_key);
 
  private:
   bool is_complete() const;
@@ -69,7 +70,7 @@ class DiskSurvey {
   std::map<Uuid, std::string> claims_;
   std::set<std::string> closed_paths_;
   std::map<std::string, uint32_t> assigned_shards_;
-  std::set<std::string> formatting_serials_;
+  std::map<std::string, std::string> formatting_paths_;
 };
 
 }  // namespace evac

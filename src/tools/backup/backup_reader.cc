@@ -116,6 +116,7 @@ class ChunkScanner {
 }  // namespace
 
 Result<std::vector<BackupFile>> load_backup_chain(std::filesystem::path path) {
+  if (path.extension() == ".json") path.replace_extension(".qcow2");
   std::vector<BackupFile> chain;
   std::set<Uuid> uuids;
   while (true) {

@@ -203,6 +203,10 @@ Result<void> list_backups(const Invocation& invocation, const BackupOptions& opt
   Json document = Json::array();
   std::vector<TableRow> rows = {{"SNAPSHOT", "CREATED", "SIZE", "KIND", "FILE SIZE", "FILE"}};
   for (const auto& [path, manifest] : backups) {
+    if (manifest.base_uuid && !bases.contains(*manifest.base_uuid)) {
+      print_diagnostic("evac: warning: {} cannot be restored without its base {}\n", path.string(),
+                       make_backup_name(*manifest.base_uuid));
+    }
     document.push_back({{"path", path.string()},
                         {"volume", manifest.volume},
                         {"snapshot", manifest.snapshot},

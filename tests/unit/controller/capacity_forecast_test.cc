@@ -105,5 +105,12 @@ TEST_F(CapacityForecastTest, FailedDiskIsNoChangeOfTheData) {
   EXPECT_FALSE(has_check("cluster_filling"));
 }
 
+TEST_F(CapacityForecastTest, EmptyTargetsOfMovesDoNotLowerTheStoredData) {
+  add_disks(4);
+  add_extents(make_set(1, 2, 3), 10);
+  for (uint32_t index = 0; index < 10; ++index) start_move(index, make_set(2, 3, 4));
+  EXPECT_EQ(get_capacity().stored_bytes, 10 * kMiB);
+}
+
 }  // namespace
 }  // namespace evac::capacity_forecast_test

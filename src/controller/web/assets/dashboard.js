@@ -29,7 +29,8 @@ const grid = {layoutKey: null, cells: new Map(), freeSpaceLabels: new Map()};
 const renderedContent = new WeakMap();
 let overview = null;
 let selectedDiskId = null;
-// The element that regains the focus when the details close.
+// The disk whose button regains the focus when the details close, and the id of the table or grid
+// that has it. An update can replace the button itself.
 let detailsOpener = null;
 let detailsRequestCount = 0;
 let updateTime = Date.now();
@@ -98,7 +99,8 @@ function formatLatency(seconds) {
 function formatDuration(seconds) {
   if (seconds < 60) return `${seconds} s`;
   if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
-  return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds % 3600 / 60)} min`;
+  if (seconds < 2 * 86400) return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds % 3600 / 60)} min`;
+  return `${formatCount(Math.floor(seconds / 86400))} days`;
 }
 
 function formatEventTime(text) {
@@ -118,10 +120,10 @@ function getStopCause(status, isRepair = false) {
   return status.evacuation_paused && !isRepair ? 'paused' : '';
 }
 
-function describeRemainingTime(drain, stopCause) {
+function describeRemainingTime(drain, stopCause, unknownText = 'waiting') {
   if (drain.remaining_extents === 0) return 'done';
   if (stopCause) return stopCause;
-  return drain.remaining_seconds === null ? 'waiting' : formatDuration(drain.remaining_seconds);
+  return drain.remaining_seconds === null ? unknownText : formatDuration(drain.remaining_seconds);
 }
 
 function sumDrains(drains) {
@@ -167,7 +169,9 @@ function renderRemainingTime({status, drain, disks}) {
     renderTile('#remaining', '–', 'no drain is running');
     return;
   }
-  renderTile('#remaining', describeRemainingTime(shown, getStopCause(status, showsRepair)),
+  // The moves that run do not end a drain that has blocked extents.
+  const stopCause = getStopCause(status, showsRepair) || (status.extents_blocked > 0 ? 'partly blocked' : '');
+  renderTile('#remaining', describeRemainingTime(shown, stopCause, status.moves_active > 0 ? 'estimating' : 'waiting'),
     `${showsRepair ? 'repair: ' : ''}${getCompletedPercent(shown)}% done, ` +
     `${formatCount(shown.remaining_extents)} extents left`);
 }
@@ -203,6 +207,12 @@ function renderStatus({status, controller, time}) {
     `${formatSize(status.blocks_moved_total * BLOCK_SIZE)} in ${formatCount(status.cutovers_total)} cutovers`);
   renderTile('#blocked-moves', formatCount(status.extents_blocked), 'extents that cannot move',
     isBlocked ? 'critical' : 'ok');
+}
+
+function renderCapacity({stored_bytes: stored, limit_bytes: limit, seconds_until_full: seconds}) {
+  const forecast = seconds === null ? '' : `; full in ${formatDuration(Math.round(seconds))}`;
+  findElement('#capacity').textContent =
+    limit > 0 ? `${formatSize(stored)} of ${formatSize(limit)} stored${forecast}` : '';
 }
 
 function renderLatency({status, baseline, latency_ratio: ratio}) {
@@ -332,7 +342,7 @@ const isInRepair = (disk) => disk.state === 'failed' || disk.state === 'offline'
 
 // Lists the batches that have flagged or failed disks, the worst first.
 function renderBatches(disks) {
-  const isFailing = (disk) => ['draining', 'drained', 'failed'].includes(disk.state);
+  const isFailing = (disk) => disk.flagged || disk.state === 'failed';
   const batches = groupByField(disks, 'model')
     .flatMap(([model, members]) => groupByField(members, 'firmware').map(([firmware, batch]) =>
       ({model, firmware, size: batch.length, failingCount: batch.filter(isFailing).length})))
@@ -413,8 +423,11 @@ function renderChart({latencies: samples, baseline, latency_ratio: ratio}) {
 }
 
 async function fetchJson(path) {
-  const response = await fetch(path, {signal: AbortSignal.timeout(FETCH_TIMEOUT_MS)});
-  const body = await response.json();
+  // Each browser has its own messages for these failures.
+  const failWith = (message) => () => { throw new Error(message); };
+  const response = await fetch(path, {signal: AbortSignal.timeout(FETCH_TIMEOUT_MS)})
+    .catch(failWith('the controller does not answer'));
+  const body = await response.json().catch(failWith(`the response with HTTP status ${response.status} is incomplete`));
   if (!response.ok) throw new Error(body.error);
   return body;
 }
@@ -440,6 +453,7 @@ function renderDetails(properties, reasons, events, pullSteps = '') {
   findElement('#pull-steps').hidden = pullSteps === '';
   renderIfChanged('#pull-steps', pullSteps, () => [createAdvice(pullSteps)]);
   renderIfChanged('#properties', properties, (rows) => rows.map((row) => createRow(...row)));
+  findElement('#reasons-heading').hidden = reasons.length === 0;
   renderIfChanged('#reasons', reasons, (lines) => lines.map((line) => createElement('li', '', line)));
   renderIfChanged('#disk-events', events, () => createEventRows(events, false));
 }
@@ -458,9 +472,10 @@ async function refreshDetails() {
 }
 
 // `id` is null to close the details.
-function selectDisk(id, opener = null) {
-  const focusTarget = id === null ? detailsOpener : findElement('#close');
-  detailsOpener = opener;
+function selectDisk(id) {
+  const focusTarget = id === null
+    ? detailsOpener && findElement(`#${detailsOpener.containerId} [data-disk="${CSS.escape(detailsOpener.id)}"]`)
+    : findElement('#close');
   selectedDiskId = id;
   findElement('#details').hidden = id === null;
   findElement('#details h2').textContent = id;
@@ -470,9 +485,23 @@ function selectDisk(id, opener = null) {
   refreshDetails();
 }
 
+// Open details have one entry in the history, so that Back closes them.
+function openDetails(button) {
+  detailsOpener = {id: button.dataset.disk, containerId: button.closest('[id]').id};
+  if (history.state === null) history.pushState({}, '');
+  selectDisk(button.dataset.disk);
+}
+
+function closeDetails() {
+  if (selectedDiskId === null) return;
+  selectDisk(null);
+  if (history.state !== null) history.back();
+}
+
 function renderOverview(latestOverview) {
   overview = latestOverview;
   renderStatus(overview);
+  renderCapacity(overview.status.capacity);
   renderRemainingTime(overview);
   renderDisks();
   renderBatches(overview.disks);
@@ -512,11 +541,14 @@ document.addEventListener('visibilitychange', () => {
   if (Date.now() - updateTime > POLL_INTERVAL_MS + STALE_TIMEOUT_MS) renderFailure('the page was suspended');
 });
 document.addEventListener('click', ({target}) => {
-  if (target.dataset.disk) selectDisk(target.dataset.disk, target);
+  if (target.dataset.disk) openDetails(target);
 });
 document.addEventListener('keydown', ({key}) => {
-  if (key === 'Escape') selectDisk(null);
+  if (key === 'Escape') closeDetails();
 });
-findElement('#close').addEventListener('click', () => selectDisk(null));
+window.addEventListener('popstate', ({state}) => {
+  if (state === null && selectedDiskId !== null) selectDisk(null);
+});
+findElement('#close').addEventListener('click', closeDetails);
 findElement('#filter').addEventListener('input', renderDisks);
 refreshPage();
