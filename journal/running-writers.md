@@ -14,7 +14,10 @@ its volume until it is fenced, a fence stops every session, and an open that nev
 | **The activation keeps the writer, and the claim follows in the background** | No gap, and reads wait for nothing. The second step also works with a controller of 0.4. |
 
 An uninterrupted writer no longer raises `last_claim` at a reconnection, so printed options outlast a restart of its gateway. If another session has activated in between,
-it must (`resumption_raises_claim` in Spin). That session then loses, although it has not written either. Letting it win would let one `qemu-img info` end the protection.
+it needs a new claim (`resumption_needs_writer` in Spin). That session then loses, although it has not written either. Letting it win would let one `qemu-img info` end the protection.
+
+**Wrong guess.** The first version made that claim in the activation too, taking the delayed open of a dead client for too rare. A tester showed it twice with a partition of 4 s: the replacement guest got `EPERM`.
+The claim now waits for a read, and for the proof that its connection is open.
 
 ## Refusals
 
@@ -23,6 +26,9 @@ it must (`resumption_raises_claim` in Spin). That session then loses, although i
 | Raise `last_claim` at `volume unfence` | Refuses the replacement guest if it has not written yet, and misses refused claims |
 | Raise `last_claim` as before, and record which limits it spares | A controller of 0.4 refuses a spared token without a record. It reads beside the writer, and a new controller admits it later. |
 | **List the refused tokens** | A controller of 0.4 admits a listed token, so a client asks for the list alone only once every controller has shown that it is newer. |
+
+A gateway that starts beside an absent controller cannot learn that, as a tester showed. The volume's record therefore keeps the answer, and a cluster that a later release has created needs none.
+The same tester made a refused destination eligible again by a claim of its source, which cleared the list. Refused successors have a list of their own.
 
 The successor of a refused token inherits its cache, and is refused too (`refusal_ends_successor`). A token that its client has just made is not listed, because it never reconnects.
 `attach --own` now uses such a token, so the attempts of a standby target every 10 s fill no list.

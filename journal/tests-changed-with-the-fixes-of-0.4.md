@@ -115,6 +115,7 @@ One attempt had accepted the first disk while the second was being reopened, so 
 ## Running writers
 
 - `ConnectionOrderTest.WriteWithoutPrefixBytesFailsIfNoReplyIsDue` used up the prefix bytes by probing an idle connection, which was connectors-13. That connection now has a waiting read; the assertions are unchanged.
+- `DelayedFirstWriteAfterAThirdOpenOverwritesNothingOfTheSuccessor` is no longer an expected failure.
 - `SessionStateMachineTest` calls `can_activate` and `disconnect_peer` instead of `start_activation`.
 - `test_interrupted_detach_keeps_the_device` also sends `SIGKILL`, and `TcpTest` also checks `TCP_USER_TIMEOUT`.
 - The random simulation's monitor accepts the refusal of a guest whose earlier connection was on a fenced or excluded host, because such a refusal is now permanent (seed 212).

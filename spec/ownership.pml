@@ -11,7 +11,7 @@ mtype = {
   no_rule,
   token_is_identity, token_limit, activation_raises_generation, reconnection_activates,
   ended_writer_unsettles, refused_open_raises_claim, claim_before_send, claim_checks_activation,
-  claim_clears_owner_tokens, refusal_ends_successor, resumption_raises_claim,
+  claim_clears_owner_tokens, refusal_ends_successor, resumption_needs_writer,
   reactivation_checks_connection,
   claim_adopts_generation, session_read_is_decided, session_read_fences,
   unknown_write_needs_barrier, release_checks_activation, release_ends_activation,
@@ -263,14 +263,13 @@ inline step_host(h) {
        is_owner_token[h] = last_writer != TOKEN(h);
        adopt_generation(h)
      }
-  /* The last writer reconnects, and remains the writer. */
+  /* The last writer reconnects, and remains the writer unless another session has ended it. */
   :: d_step {
        CAN_COMMIT && limit[h] > 0 && last_writer == TOKEN(h) ->
        open_connection(h, activated);
        source = has_writer;
        commit_activation();
-       has_writer = true;
-       WHEN(!source && HAS_RULE(resumption_raises_claim), commit_host_claim(h));
+       has_writer = source || !HAS_RULE(resumption_needs_writer);
        own_activation[h] = activation;
        adopt_generation(h)
      }
@@ -321,8 +320,8 @@ inline step_host(h) {
        has_unacknowledged_write = MIGRATION
      }
   :: d_step {
-       pending_value[h] > 0 && role[h] == activated && !has_claim[h] && IS_ELIGIBLE(h) &&
-           own_activation[h] == activation ->
+       (pending_value[h] > 0 || last_writer == TOKEN(h)) && role[h] == activated &&
+           !has_claim[h] && IS_ELIGIBLE(h) && own_activation[h] == activation ->
        WHEN(HAS_RULE(claim_before_send) && !has_writer, commit_host_claim(h));
        WHEN(HAS_RULE(claim_adopts_generation), adopt_generation(h));
        has_claim[h] = true

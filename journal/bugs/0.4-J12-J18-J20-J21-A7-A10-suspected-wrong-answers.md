@@ -12,9 +12,9 @@ The late creation replaces no volume, and is the unknown outcome that the timeou
 ## A delayed first write (J21)
 
 The gateway probes the closed connection if the volume's latest activation is of the same client, and then drops the write (`DelayedFirstWriteOfAClosedConnectionRefusesNoSuccessor`).
-An open by another host hides that activation. `DelayedFirstWriteAfterAThirdOpenOverwritesNothingOfTheSuccessor` shows it: the delayed write claims the volume, and the successor is refused. It has written nothing that is lost, and cannot write from what it has read.
+An open by another host hid that activation. `DelayedFirstWriteAfterAThirdOpenOverwritesNothingOfTheSuccessor` showed it: the delayed write claimed the volume, and the successor was refused. It has written nothing that is lost, and cannot write from what it has read.
 
-Probing after every foreign activation was rejected by reasoning. It would drop the write of a client that sends `DISC` without awaiting the reply, whenever `nbdinfo` has run meanwhile, and so trade a refusal for a dropped write. This stays a known issue.
+Probing after every foreign activation was rejected by reasoning. It would drop the write of a client that sends `DISC` without awaiting the reply, whenever `nbdinfo` has run meanwhile, and so trade a refusal for a dropped write. The record now keeps the ended activations of the last four clients, so the gateway probes whenever its own client has a later one.
 
 ## Cloned and translated hosts (J20)
 

@@ -6,8 +6,8 @@
 
 **Cause.** Every activation cleared the writer, and only the next write claimed again.
 
-**Fix.** The activation of an unreleased last writer records it as the writer in the same commit, and the client claims at once. [The options](../running-writers.md).
+**Fix.** The activation of a writer keeps it as the writer in the same commit, and the client claims at once. [The options](../running-writers.md).
 
-**Test.** `RunningWriterTest.ReconnectedWriter*`; `resumption_raises_claim` in Spin.
+**Test.** `RunningWriterTest.ReconnectedWriter*`; `resumption_needs_writer` in Spin.
 
 **Cost.** A reconnection costs the commits of a claim even if no write follows, and the next one starts another sweep. A guest that has not reconnected yet is still indistinguishable from a crashed one.

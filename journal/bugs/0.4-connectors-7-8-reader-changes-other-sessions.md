@@ -10,4 +10,4 @@
 
 **Test.** `RunningWriterTest.ReadersDisconnectNoGuest*`, `ClosedOrSuperseded*` and `PrintedOptions*`; `reactivation_checks_connection` and `refusal_ends_successor` in Spin.
 
-**Cost.** Up to 1 KiB in a volume's record. The former behaviour returns after 16 other tokens or 32 refusals, and in a gateway that has not heard from every controller since its start.
+**Cost.** Up to 1 KiB in a volume's record. The former behaviour returns after 16 other tokens or 32 refusals, and after an upgrade until one client of the volume has heard from every controller.

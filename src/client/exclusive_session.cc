@@ -44,16 +44,29 @@ Task<Result<void>> ExclusiveSession::open_session(Duration timeout) {
   // process once a report lacks its connections.
   co_await get_context().reports.wait_for_reports();
   while (state_.get_state() == State::opening) EVAC_CO_TRY(co_await request_activation(deadline));
-  if (state_.get_state() == State::active && state_.get_write_generation()) {
-    claim_renewal_.spawn(renew_claim());
+  if (lacks_renewed_claim() && (get_record().sessions.writer || get_options().is_local_token)) {
+    claim_renewal_.spawn(renew_claim(false));
   }
   co_return {};
 }
 
-Task<void> ExclusiveSession::renew_claim() {
-  while (state_.get_state() == State::active && !state_.has_claimed()) {
+Task<Result<ReadView>> ExclusiveSession::prepare_read(const Connection& connection,
+                                                      ExtentRange range) {
+  if (lacks_renewed_claim() && claim_renewal_.is_empty()) claim_renewal_.spawn(renew_claim(true));
+  return writer_.prepare_read(connection.number, range);
+}
+
+bool ExclusiveSession::lacks_renewed_claim() const {
+  return state_.get_state() == State::active && !state_.has_claimed() &&
+         is_unreleased_writer(get_record(), state_.get_token().id);
+}
+
+Task<void> ExclusiveSession::renew_claim(bool needs_probe) {
+  // The claim refuses the sessions that have opened meanwhile, which can have replaced a dead peer.
+  if (needs_probe && !co_await probe_connections(get_options().is_local_token)) co_return;
+  while (lacks_renewed_claim()) {
     const Semaphore::Permit lock = co_await request_lock_.acquire();
-    if (state_.get_state() != State::active) break;
+    if (!lacks_renewed_claim()) break;
     const Result<void> result =
         co_await request_claim(get_now() + get_context().session_timeouts.open);
     if (!result && !is_transient(result.error().code)) break;
@@ -160,8 +173,8 @@ Task<Result<void>> ExclusiveSession::check_reactivation() {
     get_change_signal().notify_all();
     co_return {};
   }
-  const std::optional<Activation>& activation = get_record().sessions.activation;
-  if (!activation || activation->client != client_name_ || co_await probe_connections(true)) {
+  if (!has_later_session(get_record(), client_name_, state_.get_token().id) ||
+      co_await probe_connections(true)) {
     co_return {};
   }
   co_return make_error(ErrorCode::io_error,

@@ -28,9 +28,7 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   bool is_closing() const override { return !closing_.is_empty(); }
   bool is_releasing() const override { return is_releasing_; }
 
-  Task<Result<ReadView>> prepare_read(const Connection& connection, ExtentRange range) override {
-    return writer_.prepare_read(connection.number, range);
-  }
+  Task<Result<ReadView>> prepare_read(const Connection& connection, ExtentRange range) override;
   Task<Result<void>> prepare_write(const Connection& connection) override;
   Task<Result<void>> write_patch(const Connection& connection, uint64_t block_number,
                                  BlockPatch patch) override {
@@ -60,7 +58,8 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   Task<Result<std::string>> run_refused_claim(TimePoint deadline);
 
   /// Claims at the reconnection of a writer, so that its next write needs no controller.
-  Task<void> renew_claim();
+  Task<void> renew_claim(bool needs_probe);
+  bool lacks_renewed_claim() const;
 
   Task<Result<void>> request_activation(TimePoint deadline);
   Task<Result<void>> request_claim(TimePoint deadline);

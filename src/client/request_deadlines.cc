@@ -17,10 +17,15 @@ void RequestDeadlines::Request::restart_timeout() {
   latest_part_number_ = ++deadlines_->part_count_;
 }
 
+void RequestDeadlines::Request::record_queue_entry() {
+  if (deadlines_ != nullptr) latest_part_number_ = ++deadlines_->part_count_;
+}
+
 void RequestDeadlines::Request::record_queue_progress() {
   if (deadlines_ == nullptr) return;
   QueueProgress& progress = deadlines_->progress_;
   progress = {std::min(progress.first_part_number, first_part_number_), get_now()};
+  deadlines_->stall_.record_progress(progress.latest_time);
 }
 
 void RequestDeadlines::add_request(Request& request) {
@@ -46,7 +51,9 @@ Task<void> RequestDeadlines::expire_requests() {
       }
       const Duration step = check_time - std::max(previous_time, timer.start_time);
       timer.pause += std::max(step - kMaximumIntervalsPerCheck * interval, Duration(0));
-      if (check_time - timer.start_time - timer.pause >= *io_timeout_ + interval) {
+      const Duration excluded_time =
+          std::max(timer.pause, stall_.get_duration_since(timer.start_time));
+      if (check_time - timer.start_time - excluded_time >= *io_timeout_ + interval) {
         request.ended_.notify_all();
       }
     }

@@ -1,19 +1,23 @@
 #pragma once
 
+#include "client/queue_stall.h"
 #include "runtime/task_scope.h"
 
 namespace evac {
 
 /// Cancels each request to a volume shortly after the I/O timeout, whatever it is waiting for. A
-/// pause of the thread hardly counts, and neither does the time in a queue that advances.
+/// pause of the thread hardly counts, and neither does the time in a queue that advances, or its
+/// QueueStall.
 class RequestDeadlines {
  public:
   class Request : public ListHook {
    public:
     /// Restarts the timeout, because a part of the request starts that had to wait for another.
     void restart_timeout();
-    /// The same, also for all requests with a part that has started after this request, because a
-    /// part has succeeded while attempts wait for a permit.
+    /// Takes note that the request enters the queue, which later requests can have entered first.
+    void record_queue_entry();
+    /// Restarts the timeout, also for all requests with a part that has started after this request,
+    /// because a part has succeeded while attempts wait for a permit.
     void record_queue_progress();
 
    private:
@@ -77,6 +81,7 @@ class RequestDeadlines {
   uint64_t part_count_ = 0;
   /// Since the last check of the deadlines.
   QueueProgress progress_;
+  QueueStall stall_{io_timeout_.value_or(Duration::zero())};
   TaskScope expiry_;
 };
 

@@ -43,7 +43,8 @@ Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
         encode_record(kClusterKey, ClusterRecord{.id = get_random().draw_uuid(),
                                                  .extent_blocks = options.extent_blocks,
                                                  .format_version = kMapFormatVersion,
-                                                 .required_features = kMapFeatures}));
+                                                 .required_features = kMapFeatures,
+                                                 .is_created_after_0_4 = true}));
     transaction.changes.push_back(encode_record(kSettingsKey, options.initial_settings));
     if (!co_await cache.commit(std::move(transaction))) co_await sleep_for(kRetryDelay);
   }

@@ -57,6 +57,7 @@ class OwnershipMachine {
   OwnershipDecision operator()(const ActivateEvent& event) {
     const SessionIdentity& session = event.session;
     if (is_activated(session)) return {};
+    state_.are_controllers_upgraded |= event.are_controllers_upgraded;
     const bool is_contended = has_other_writer(volume_, session);
     if (!may_write_contents(volume_, session.token.id) ||
         (!event.is_new_token && !has_eligible_token(session)) || is_fenced_session(session) ||
@@ -64,7 +65,7 @@ class OwnershipMachine {
       if (event.is_new_token) return make_refusal(session);
       // The session will cache blocks that the writer changes under its present claim, and a
       // controller of release 0.4 ignores `refused_tokens`.
-      if (is_contended && !event.are_controllers_upgraded && has_valid_history(session))
+      if (is_contended && !state_.are_controllers_upgraded && has_valid_history(session))
         raise_claim();
       record_refusal(session);
       return make_refusal(session);
@@ -84,13 +85,9 @@ class OwnershipMachine {
     if (event.observed_generation != volume_.generation) return {SessionOutcome::superseded};
     const bool had_writer = state_.writer.has_value();
     start_activation(session);
-    if (!event.is_new_token && event.are_controllers_upgraded) record_connection(connection);
-    if (event.writer && volume_.has_owner() && is_last_writer(state_, session)) {
-      state_.writer = event.writer;
-      state_.challenge = Revision::none;
-      // Otherwise no eligible token has read since the writer's previous claim.
-      if (!had_writer) raise_claim();
-    }
+    if (!event.is_new_token && state_.are_controllers_upgraded) record_connection(connection);
+    // No eligible token has read since the claim of an uninterrupted writer.
+    if (had_writer && is_last_writer(state_, session)) state_.writer = event.writer;
     // A token that the gateway has just made, as for nbdinfo, belongs to no guest.
     if (!event.is_new_token && session.token.id != state_.last_writer) record_contender(session);
     return {};
@@ -240,6 +237,7 @@ class OwnershipMachine {
     state_.outdated_limit = Generation::none;
     state_.owner_tokens.clear();
     state_.refused_tokens.clear();
+    state_.earlier_activations.clear();
   }
 
   /// Makes the token of `session` ineligible, and no other unless the list is full.
@@ -251,6 +249,11 @@ class OwnershipMachine {
     }
     if (tokens.size() >= kMaximumRefusedTokenCount) raise_claim();
     tokens.push_back(session.token.id);
+    std::vector<TokenId>& successors = state_.refused_successors;
+    if (session.token.predecessors.empty() || std::ranges::count(successors, session.token.id) > 0)
+      return;
+    if (successors.size() >= kMaximumStandbyCount) successors.erase(successors.begin());
+    successors.push_back(session.token.id);
   }
 
   void erase_connection(TokenId token) {
@@ -313,7 +316,18 @@ class OwnershipMachine {
     state_.activation.reset();
   }
 
+  void record_earlier_activation(const std::string& next_client) {
+    std::vector<Activation>& activations = state_.earlier_activations;
+    std::erase_if(activations,
+                  [&](const Activation& activation) { return activation.client == next_client; });
+    if (!state_.activation || state_.activation->client == next_client) return;
+    if (activations.size() >= kMaximumEarlierActivationCount)
+      activations.erase(activations.begin());
+    activations.push_back(*state_.activation);
+  }
+
   void start_activation(const SessionIdentity& session) {
+    record_earlier_activation(session.client);
     end_activation(state_.writer.has_value());
     state_.activation = {session.activation_id, session.token.id, session.client};
     erase_connection(session.token.id);
@@ -331,6 +345,7 @@ class OwnershipMachine {
     state_.challenge = Revision::none;
     state_.standbys.clear();
     state_.token_activations.clear();
+    state_.refused_successors.clear();
     raise_claim();
   }
 
@@ -352,6 +367,15 @@ bool has_activation(const VolumeRecord& volume, Uuid activation_id) {
 
 bool is_latest_connection(const VolumeRecord& volume, const TokenActivation& activation) {
   return std::ranges::count(volume.sessions.token_activations, activation) > 0;
+}
+
+bool has_later_session(const VolumeRecord& volume, const std::string& client, TokenId token) {
+  const SessionState& state = volume.sessions;
+  const auto is_later = [&](const Activation& activation) {
+    return activation.client == client && activation.token != token;
+  };
+  return (state.activation && is_later(*state.activation)) ||
+         std::ranges::any_of(state.earlier_activations, is_later);
 }
 
 bool is_unreleased_writer(const VolumeRecord& volume, TokenId token) {
@@ -423,10 +447,13 @@ SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken
 }
 
 bool is_refused_token(const VolumeRecord& volume, const SessionToken& token) {
-  return token.id != volume.sessions.last_writer &&
-         std::ranges::any_of(volume.sessions.refused_tokens, [&](TokenId id) {
-           return id == token.id || has_predecessor(token, id);
-         });
+  const SessionState& state = volume.sessions;
+  const auto is_in_lineage = [&](TokenId id) {
+    return id == token.id || has_predecessor(token, id);
+  };
+  return token.id != state.last_writer &&
+         (std::ranges::any_of(state.refused_tokens, is_in_lineage) ||
+          std::ranges::any_of(state.refused_successors, is_in_lineage));
 }
 
 bool is_eligible(const VolumeRecord& volume, const SessionToken& token) {

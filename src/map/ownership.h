@@ -21,6 +21,8 @@ SessionPhase get_session_phase(const VolumeRecord& volume);
 bool has_activation(const VolumeRecord& volume, Uuid activation_id);
 /// True if no other connection of its token has activated since `activation`.
 bool is_latest_connection(const VolumeRecord& volume, const TokenActivation& activation);
+/// True if the latest recorded activation of `client` has another token than `token`.
+bool has_later_session(const VolumeRecord& volume, const std::string& client, TokenId token);
 /// True if `token` has written last, and has not released `volume`.
 bool is_unreleased_writer(const VolumeRecord& volume, TokenId token);
 bool is_fenced_client(const VolumeRecord& volume, const std::string& client);
@@ -33,7 +35,7 @@ std::string describe_refusal(const VolumeRecord& volume, const std::string& clie
 SessionToken make_session_token(const VolumeRecord& volume);
 /// Returns the token for the destination of one live migration from `source`.
 SessionToken make_successor_token(const VolumeRecord& volume, const SessionToken& source);
-/// True if `token` or one of its predecessors was refused, and `last_claim` has not risen since.
+/// True if `token` or one of its predecessors is listed as refused.
 bool is_refused_token(const VolumeRecord& volume, const SessionToken& token);
 /// True if no other session has claimed `volume`, no eviction has occurred, and `token` was not
 /// refused, since `token` began. Once false, it stays false. Also applies to shared volumes. For

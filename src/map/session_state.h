@@ -21,6 +21,7 @@ inline constexpr size_t kMaximumOwnerTokenCount = 8;
 inline constexpr size_t kMaximumStandbyCount = 8;
 inline constexpr size_t kMaximumRefusedTokenCount = 32;
 inline constexpr size_t kMaximumTokenActivationCount = 16;
+inline constexpr size_t kMaximumEarlierActivationCount = 4;
 
 /// Identifies a session, which is one cache of a volume's blocks, across its connections.
 struct SessionToken {
@@ -119,6 +120,13 @@ struct SessionState {
   std::vector<TokenId> refused_tokens;
   /// Oldest first. Only these connections of exported tokens can activate again.
   std::vector<TokenActivation> token_activations;
+  /// For each of the last clients, its latest activation that another client's has ended since the
+  /// latest claim; oldest first.
+  std::vector<Activation> earlier_activations;
+  /// The last refused tokens with predecessors, which a claim of one of those would make eligible.
+  std::vector<TokenId> refused_successors;
+  /// An activation has shown that the cluster has no controller of release 0.4.
+  bool are_controllers_upgraded = false;
   UnknownFields unknown_fields;
 };
 

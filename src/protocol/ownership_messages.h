@@ -83,8 +83,8 @@ struct ActivateSessionRequest {
   /// The token was made for this open, and its `limit` is ignored. If the request is granted, the
   /// limit is the returned `sessions.last_claim`. If it is refused, the token never activates.
   bool is_new_token = false;
-  /// Set at the reconnection of an unreleased writer, which then remains the writer. Its writes
-  /// still need a claim. See ClaimVolumeRequest::writer.
+  /// Set at the reconnection of an unreleased writer, which remains the writer unless another
+  /// session has ended it. Its writes still need a claim. See ClaimVolumeRequest::writer.
   std::optional<WriterProcess> writer;
   /// Set if the connection of an exported token activates again. The outcome is superseded unless
   /// the record lists it in `token_activations`.

@@ -42,6 +42,7 @@ VolumeRecord conceal_sessions(VolumeRecord volume, const std::optional<PeerIdent
   }
   // Only gateways need them.
   state.token_activations.clear();
+  state.earlier_activations.clear();
   // No restricted role runs a transfer.
   if (volume.transfer) conceal(volume.transfer->token);
   return volume;

@@ -2,7 +2,6 @@
 
 #include "map/ownership.h"
 #include "simulation/scripted_takeover.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::gateway_change_test {
 namespace {
@@ -151,7 +150,7 @@ TEST_F(GatewayChangeTest, DelayedFirstWriteAfterAThirdOpenOverwritesNothingOfThe
     co_await (co_await connect(other, "b"))->close();
     const bool has_written = (co_await closed->write(0, make_block(kAbandonedValue))).has_value();
     EXPECT_EQ((co_await successor->write(0, make_block(1))).has_value(), !has_written);
-    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(has_written));
+    EXPECT_FALSE(has_written);
     co_return {};
   });
 }

@@ -124,6 +124,19 @@ TEST_F(RequestDeadlineTest, SecondWriteToABlockDoesNotTimeOutBehindLaterWrites) 
   });
 }
 
+TEST_F(RequestDeadlineTest, FirstWriteDoesNotTimeOutBehindTheWritesThatHaveOvertakenIt) {
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    fabric.limit_bandwidth("client", kSlowBandwidth);
+    bool is_first_call = true;
+    volume->set_write_gate({[&]() -> Task<void> {
+      if (std::exchange(is_first_call, false)) co_await sleep_for(kIoTimeout / 2);
+    }});
+    co_return co_await run_concurrently(kBlockCount, kBlockCount, [&](size_t index) {
+      return volume->write(index * kBlockSize, make_block(2));
+    });
+  });
+}
+
 TEST_F(RequestDeadlineTest, LaterPartsOfALargeRequestDoNotTimeOutBehindLaterRequests) {
   run_library([&](Connection volume) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_each_block(volume));
@@ -158,6 +171,24 @@ TEST_F(RequestDeadlineTest, FullQueueStopsTimingOutAfterAnOutage) {
       EXPECT_GE(result_counts[true], kBlockCount);
     }
     co_return {};
+  });
+}
+
+TEST_F(RequestDeadlineTest, OutageBelowTheTimeoutFailsNoWriteOfAFullQueue) {
+  io_timeout = 2s;
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    for (const auto& [disk, record] : map.get_disks())
+      cluster.inject_faults(get_slot(disk), {.latency = 100ms});
+    const auto run_outage = [&]() -> Task<void> {
+      co_await sleep_for(io_timeout / 4);
+      for (Machine& server : cluster.get_servers()) server.pause_process();
+      co_await sleep_for(io_timeout * 8 / 10);
+      for (Machine& server : cluster.get_servers()) server.resume_process();
+    };
+    TaskScope outage;
+    outage.spawn(run_outage());
+    co_return co_await write_each_block(volume);
   });
 }
 

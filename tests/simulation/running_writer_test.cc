@@ -42,12 +42,36 @@ TEST_F(RunningWriterTest, ReconnectedWriterExcludesOtherSessionsBeforeItsNextWri
     // The second reconnection follows an open that has ended the writer.
     for (const bool has_reader : {false, true}) {
       if (has_reader) co_await (co_await connect(former, "a"))->close();
-      const Connection guest = co_await connect_run(gateway, run);
+      const Connection guest = co_await connect_peer(gateway, run, true);
+      if (has_reader) {
+        EXPECT_EQ(co_await read_block(guest), 2);
+        co_await sleep_for(kStartTime);
+      }
       EXPECT_THAT(co_await get_refusal(co_await connect_run(former, make_run_options())),
                   HasSubstr("refused"));
       EVAC_CO_TRY(co_await guest->write(0, make_block(2)));
     }
     co_return {};
+  });
+}
+
+TEST_F(RunningWriterTest, DelayedReconnectionOfAKilledWriterRefusesNoReplacement) {
+  run_gateways([&](VolumeClient& delayed, VolumeClient& gateway) -> Task<Result<void>> {
+    const OpenOptions run = make_run_options();
+    EVAC_CO_TRY(co_await (co_await connect_run(delayed, run))->write(0, make_block(1)));
+    const Connection replacement = co_await connect_peer(gateway, make_run_options(), true);
+    EXPECT_EQ(co_await read_block(co_await connect_peer(delayed, run, false)), 1);
+    co_await sleep_for(kStartTime);
+    co_return co_await replacement->write(0, make_block(2));
+  });
+}
+
+TEST_F(RunningWriterTest, ReaderDisconnectsNoGuestBesideAnAbsentController) {
+  run_gateways([&](VolumeClient&, VolumeClient& started) -> Task<Result<void>> {
+    cluster.get_controllers().front().stop_process(StopKind::kill);
+    const Connection guest = co_await connect_peer(started, make_run_options(), true);
+    co_await (co_await connect(started, "a"))->close();
+    co_return co_await guest->write(0, make_block(1));
   });
 }
 

@@ -199,13 +199,14 @@ Task<Result<SessionResponse>> OwnershipService::activate_session(
         const bool is_disconnected =
             volume.sessions.writer &&
             sessions_.get_writer_presence(volume) == WriterPresence::disconnected;
-        return ActivateEvent{std::move(session),
-                             request.observed_generation,
-                             request.is_new_token,
-                             has_expired || is_disconnected,
-                             request.writer,
-                             request.first_activation_id,
-                             request.are_controllers_upgraded};
+        const ClusterRecord& cluster = *controller_.get_map().get_cluster();
+        const bool are_controllers_upgraded =
+            request.are_controllers_upgraded ||
+            (cluster.is_created_after_0_4 && cluster.revision_base == Revision::none);
+        return ActivateEvent{std::move(session),      request.observed_generation,
+                             request.is_new_token,    has_expired || is_disconnected,
+                             request.writer,          request.first_activation_id,
+                             are_controllers_upgraded};
       });
 }
 

@@ -77,15 +77,30 @@ TEST_F(OwnershipMachineTest, TokenThatHasReadBesideAWriterNeverActivates) {
 
 TEST_F(OwnershipMachineTest, RefusalBesideAWriterRaisesTheClaimOnlyForControllersOfRelease04) {
   start_writer("a");
-  const Generation claim = volume.sessions.last_claim;
   SessionIdentity reader = make_session("a");
+  EXPECT_EQ(open_session(reader), refused);
+  const Generation claim = volume.sessions.last_claim;
+  EXPECT_GT(claim, reader.token.limit);
+  reader = make_session("a");
   EXPECT_EQ(open_after_upgrade(reader), refused);
   EXPECT_EQ(volume.sessions.last_claim, claim);
   EXPECT_FALSE(is_eligible(volume, reader.token));
   EXPECT_FALSE(is_eligible(volume, {TokenId{1}, claim, {reader.token.id}}));
   reader = make_session("a");
   EXPECT_EQ(open_session(reader), refused);
-  EXPECT_GT(volume.sessions.last_claim, claim);
+  EXPECT_EQ(volume.sessions.last_claim, claim);
+}
+
+TEST_F(OwnershipMachineTest, RefusedSuccessorStaysRefusedAfterAClaimOfItsSource) {
+  SessionIdentity source = start_writer("a");
+  SessionIdentity successor{{TokenId{1}, source.token.limit, {source.token.id}}, {}, "b"};
+  volume.fences.owners = {"b"};
+  EXPECT_EQ(open_session(successor), refused);
+  volume.fences.owners.clear();
+  apply_event(ReleaseEvent{source});
+  ASSERT_EQ(open_session(source), granted);
+  ASSERT_EQ(apply_event(ClaimEvent{source}), granted);
+  EXPECT_EQ(open_session(successor), refused);
 }
 
 TEST_F(OwnershipMachineTest, RefusedTokensStayIneligibleWhenTheirListIsFull) {
@@ -125,15 +140,15 @@ TEST_F(OwnershipMachineTest, OnlyTheLatestConnectionOfATokenActivatesAgain) {
   EXPECT_EQ(open_after_upgrade(guest, first_activation_id), superseded);
 }
 
-TEST_F(OwnershipMachineTest, ReconnectionOfAnEndedWriterExcludesTheTokensThatHaveRead) {
+TEST_F(OwnershipMachineTest, ReconnectionOfAnEndedWriterClaimsNothing) {
   SessionIdentity writer = start_writer("a");
   SessionIdentity reader = make_session("a");
   ASSERT_EQ(open_session(reader, true), granted);
   writer.activation_id = {1, ++counter};
   ASSERT_EQ(apply_event(ActivateEvent{writer, volume.generation, false, false, WriterProcess{}}),
             granted);
-  EXPECT_EQ(get_session_phase(volume), SessionPhase::writing);
-  EXPECT_FALSE(is_eligible(volume, reader.token));
+  EXPECT_EQ(get_session_phase(volume), SessionPhase::activated);
+  EXPECT_TRUE(is_eligible(volume, reader.token));
 }
 
 TEST_F(OwnershipMachineTest, BarrierKeepsTheWriterAndIsIdempotent) {
