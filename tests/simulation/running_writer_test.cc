@@ -4,6 +4,7 @@
 #include "client/volume_handle.h"
 #include "map/ownership.h"
 #include "simulation/scripted_gateways.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::running_writer_test {
 namespace {
@@ -138,6 +139,18 @@ TEST_F(RunningWriterTest, ClosedOrSupersededConnectionDoesNotActivateAgain) {
       EXPECT_FALSE(connection->get_connection_status());
     }
     co_return co_await latest->write(0, make_block(2));
+  });
+}
+
+TEST_F(RunningWriterTest, ProxiedFirstWriteOfAKilledGuestExcludesItsReplacement) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    // The proxy answers the probes.
+    const Connection killed = co_await connect_peer(gateway, make_run_options(), true);
+    const Connection replacement = co_await connect_peer(other, make_run_options(), true);
+    const bool has_written = (co_await killed->write(0, make_block(1))).has_value();
+    EXPECT_EQ((co_await replacement->write(0, make_block(2))).has_value(), !has_written);
+    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(has_written));
+    co_return {};
   });
 }
 
