@@ -64,12 +64,23 @@ class DriveAdditionTest : public ScriptedClusterTest {
 TEST_F(DriveAdditionTest, TwoServersAddOneDriveOnce) {
   script_timeout = 10min;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    // The second addition starts at each step of the first.
-    for (Duration delay{}; delay < 1s; delay += 25ms) {
+    constexpr Duration kLatency = 300ms;
+    DiskSlot& probe = add_port(0, "probe", std::make_shared<MemoryDisk>(64 * kMiB));
+    cluster.inject_faults(probe, {.latency = kLatency});
+    Duration first_write_time{};
+    const auto measure_first_write = [&]() -> Task<void> {
+      for (; probe.image->pages.empty(); first_write_time += 1ms) co_await sleep_for(1ms);
+    };
+    TaskScope measurement;
+    measurement.spawn(measure_first_write());
+    EXPECT_TRUE(co_await add_disk(client, probe));
+    // The second addition starts before, during and after the first write of the slow one.
+    for (Duration delay = first_write_time - 2 * kLatency; delay < first_write_time + 4 * kLatency;
+         delay += kLatency / 3) {
       const auto drive = std::make_shared<MemoryDisk>(64 * kMiB);
       const std::string path = fmt::format("added-{}", delay / 1ms);
       DiskSlot& slow_port = add_port(0, path, drive);
-      cluster.inject_faults(slow_port, {.latency = 50ms});
+      cluster.inject_faults(slow_port, {.latency = kLatency});
       std::vector<Task<bool>> additions;
       additions.push_back(add_disk(client, slow_port));
       additions.push_back(add_disk(client, add_port(1, path, drive), delay));

@@ -39,7 +39,7 @@ Task<std::optional<BackupManifest>> find_intact_backup(std::filesystem::path pat
 /// Each directory has its own chain, and so its own hold.
 std::string make_hold_name(const FoundSnapshot& found, const std::string& directory) {
   std::error_code absence;
-  const std::string label = fmt::format(
+  std::string label = fmt::format(
       "backup-{:08x}",
       compute_crc32c(to_bytes(std::filesystem::canonical(directory, absence).string())));
   if (found.required_hold.empty()) return label;
