@@ -17,13 +17,13 @@ then restored them. All figures are simulated. "Other histories" are runs with a
 | Test | State | Evidence, or what is missing |
 |---|---|---|
 | A27: a new reader beside two full disks | Restored | `NewReaderReadsAllBlocksIfNeitherDiskHasSpace`. It is a separate test, because after that read the overwrite succeeds that the other test expects to fail. |
-| A28: two of three servers are lost after a read | Restored | `test_read_stability.py` requires the wait, the advice, and the acknowledged block after `accept-loss`. |
+| A28: two of three servers are lost after a read | Restored | `test_read_stability.py` requires the wait, the advice, and the acknowledged block after `accept-loss`. It found [a bug](bugs/0.4-A28-lost-short-set-is-not-reported.md). |
 | A29: rings of production size | Added | The seeds from 625,000,000 and 875,000,000 on. The product keeps its special case for small rings. |
 | A30: timeouts in a burst | **Open** | `--expect-timeout` and the repetition are gone, but [an exemption](#the-exemption-of-write-timeouts) replaces them. [No bound was found](bugs/journal-7-write-timeout-in-burst.md#a-second-attempt-at-a-bound). |
 | A31: a leaked version | [Fixed](bugs/0.4-A31-retained-version-is-never-freed.md) | |
 | A32: both disks of a short set die | Partly | `ReadsWaitAfterTheLossOfBothDisksUntilItIsAccepted` and A28 keep both dead. The random scenario still returns one, because its histories cannot express an accepted loss. |
 | A33: copies of a snapshot | Restored | An exempt or closed disk counts only if it has held the contents. |
-| A34: the ring of an interrupted opening | **Open** | It still counts as bound to every ring of its server, because only an open store reports its bindings. |
+| A34: the ring of an interrupted opening | Restored | The scenario opens a copy of the image that the interrupted opening found, and records its bindings. |
 | A35: a burst of 24 writes | Expected failure | 37 service times against 30, in 25 rounds. The former single round [failed for half of the seeds](disk-format-4.md#tests-that-depended-on-one-random-sequence). Reads yield for only 24, and another test bounds their wait. |
 | A37: the storm's fill | **Open** | `harness/image.py` keeps its queue depths of 2 and 16. Only the scenario of aged disks fills with a disk model. |
 | A38: two spill tests | Restored, and an expected failure | All blocks are compared again. The direct write takes 476 ms against 300: its data is written after 4 ms, and its commit then yields to 33 writes of the urgent round. |

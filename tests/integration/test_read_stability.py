@@ -62,9 +62,13 @@ def test_read_waits_after_the_loss_of_two_of_three_disks_until_it_is_accepted(st
     cluster.kill_processes("gateway-0", "storage-2")
     repair_from_survivor(cluster, "storage-2", ["storage-0", "storage-1"])
     cookie = reader.aio_pread(nbd.Buffer(BLOCK_SIZE), 0)
-    wait_until(lambda: "accept-loss" in cluster.run("status", expected_status=None).stdout,
-               "the advice to accept the loss")
+
+    def is_loss_reported():
+        return "lost_extents" in [check["code"] for check in cluster.get_status()["checks"]]
+
+    wait_until(is_loss_reported, "the check lost_extents")
     reader.poll(1000)
+    wait_until(is_loss_reported, "the check lost_extents after the survivor's return")
     assert not reader.aio_command_completed(cookie), "the survivor lacks the value that was read"
 
     cluster.run("volume", "accept-loss", "volume")

@@ -354,8 +354,9 @@ TEST_F(ShortSetTest, ReadsWaitAfterTheLossOfBothDisksUntilItIsAccepted) {
     co_await sleep_for(2 * kStartTime);
     EXPECT_FALSE(co_await run_with_timeout(kStartTime, reader->read(0, kBlockSize)));
     ControllerClient& controllers = gateway.get_controllers();
-    EXPECT_EQ(EVAC_CO_TRY(co_await controllers.call(GetStatusRequest{})).health,
-              ClusterHealth::critical);
+    const ClusterStatus status = EVAC_CO_TRY(co_await controllers.call(GetStatusRequest{}));
+    EXPECT_EQ(status.health, ClusterHealth::critical);
+    EXPECT_EQ(std::ranges::count(status.checks, "lost_extents", &HealthCheck::code), 1);
 
     EVAC_CO_TRY(co_await controllers.call(AcceptLossRequest{extent.volume, {0}}));
     co_await wait_until_replaced(entry.current[0]);

@@ -192,7 +192,8 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_placement(controller.fleet, controller.get_map(), status, checks);
   check_stalled_disks(controller, checks);
   check_flash_devices(controller.fleet, checks);
-  if (status.min_copies == 0) check_lost_extents(controller.get_map(), checks);
+  // The omitted member of a lost short set still counts as a copy.
+  if (status.min_copies < kMajority) check_lost_extents(controller.get_map(), checks);
   check_missing_logs(controller.fleet, checks);
   check_salvaged_disks(controller, checks);
   check_former_copies(controller.fleet, checks);

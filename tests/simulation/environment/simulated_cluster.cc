@@ -148,9 +148,11 @@ Task<Result<std::unique_ptr<BlockStore>>> SimulatedCluster::open_store(
   if (layout_.write_log) options.read_cache_bytes = 4 * kBlockSize;
   DiskSlot& slot = *find_slot(server_index, path);
   ++slot.opening_count;
+  if (layout_.write_log) slot.openings.emplace_back(*slot.image, options);
   auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
   if (wrap_store_) store = wrap_store_(slot, std::move(store));
   slot.opening_count = 0;
+  slot.openings.clear();
   co_return store;
 }
 

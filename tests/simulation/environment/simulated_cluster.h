@@ -62,6 +62,8 @@ struct DiskSlot {
   bool is_unplugged = false;
   /// The openings that have started since a store was last open, including the present one.
   uint32_t opening_count = 0;
+  /// With a write log: the image and the options at the start of each of them.
+  std::vector<std::pair<MemoryDisk, StoreOptions>> openings;
 };
 
 /// The production storage servers and three production controllers, on one map database.

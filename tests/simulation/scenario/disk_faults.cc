@@ -76,6 +76,7 @@ Task<void> DiskFaults::roll_back_disk() {
 Task<void> DiskFaults::roll_back_temporarily() {
   std::vector<Target> targets = draw_targets(SIZE_MAX);
   std::vector<MemoryDisk> images;
+  images.reserve(targets.size());
   for (const Target& target : targets) images.push_back(*target.slot->image);
   const BlockAddress address = co_await testbed_.monitor.wait_for_new_write();
   TaskScope outage;

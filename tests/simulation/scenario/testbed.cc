@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "support/virtual_runtime.h"
+
 namespace evac::simulation {
 
 namespace {
@@ -64,7 +66,7 @@ Testbed::Testbed(uint64_t seed)
       cluster(simulator, fabric, database, plan.layout,
               [this](DiskSlot& slot, std::unique_ptr<BlockStore> store) {
                 image_uuids[slot.image] = store->get_uuid();
-                if (slot.opening_count > 1) record_possible_replays(slot);
+                record_possible_replays(slot);
                 return create_observed_store(std::move(store), monitor);
               }),
       workload(simulator, plan, map, monitor, cluster.get_controller_addresses()),
@@ -110,10 +112,17 @@ void Testbed::observe_commit(const std::vector<KeyValue>& changes, Revision revi
 }
 
 void Testbed::record_possible_replays(const DiskSlot& slot) {
-  for (const DiskSlot& other : cluster.get_slots()) {
-    const auto host = image_uuids.find(other.image);
-    if (other.server_index != slot.server_index || host == image_uuids.end()) continue;
-    monitor.record_possible_replay(image_uuids.at(slot.image), host->second);
+  for (size_t index = 0; index + 1 < slot.openings.size(); ++index) {
+    auto [image, options] = slot.openings[index];
+    options.write_log = nullptr;
+    // A copy opens on its own clock, so the history of the run stays the same.
+    VirtualRuntime runtime;
+    const auto store = runtime.run(open_block_store(
+        std::make_unique<MemoryDevice>(std::make_shared<MemoryDisk>(std::move(image))), options));
+    if (!store) continue;
+    for (const Uuid host : (*store)->get_log_statistics().opening_hosts) {
+      monitor.record_possible_replay((*store)->get_uuid(), host);
+    }
   }
 }
 

@@ -9,7 +9,7 @@ struct Testbed {
   explicit Testbed(uint64_t seed);
 
   void observe_commit(const std::vector<KeyValue>& changes, Revision revision);
-  /// An interrupted opening can have replayed a ring of the server, and no longer names its host.
+  /// An interrupted opening can have replayed a ring, whose host the next one no longer names.
   void record_possible_replays(const DiskSlot& slot);
   /// Returns null unless the disk in `slot` is registered.
   const DiskRecord* find_record(const DiskSlot& slot) const;
