@@ -29,9 +29,9 @@ Each gives seed 564 another history, so its pass proves nothing, and none bounds
 A bound needs admission control, as for writes.
 
 The first variant was kept later, for any kind of disk. In `SlowDoubtfulReadTest`, the hedge delay is 400 ms and the first member takes 1.5 s. The read takes 306 ms instead of 526,
-because it needs no second attempt. Seed 564 already passed without the variant by then. With it, seed 375 still fails, and the other first 1,000 seeds pass.
+because it needs no second attempt. Seed 564 already passed without the variant by then. With it, seed 375 still failed, and the other first 1,000 seeds passed.
 
-**Test.** Seed 375 is an expected failure (`--expect-failure` in `tests/simulation/CMakeLists.txt`). The range fails if it passes or fails with another message,
-so a change of the simulated histories has to update that list. `check_planted_bugs.py` does not use the list: it reports `INCONCLUSIVE` if that seed is the first to fail.
+**Test.** None. Both seeds were expected failures (`--expect-failure` in `tests/simulation/CMakeLists.txt`), until unrelated changes gave them histories that pass. The bug is not fixed,
+so any change of the simulated histories can make a seed fail that then has to be listed.
 
 **Tracing.** `--verbose` starts a timer for each hard disk (`time_logger_` in `block_store.cc`), with which seed 564 has another history and passes. Its trace was taken without that timer.

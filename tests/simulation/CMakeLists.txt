@@ -23,10 +23,7 @@ evac_enable_unity_build(evac_scenario)
 evac_enable_unity_build(simulation_test 8)
 
 add_sharded_test(simulation_harness simulation_test 96)
-# An open bug; see journal/bugs/0.4-seeds-375-564-read-timeout-in-burst.md.
-add_test(NAME simulation_seeds
-         COMMAND simulate --count 1000
-                 --expect-failure 375 "read of block=0 failed for io_timeout=0.3s")
+add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_unexpected_pass COMMAND simulate --seed 1 --expect-failure 1 timeout)
 add_test(NAME simulation_seeds_unexpected_message
          COMMAND simulate --seed 375 --expect-failure 375 "not linearizable")
