@@ -14,5 +14,12 @@ would race with another growth of the volume.
 
 **Tests.** `test_growths_that_the_quota_refuses_create_no_extents`, `test_refused_revert_takes_no_snapshot`.
 
-**Cost.** One more commit for a provisioner's growth. One that fails later, as for lack of space, stays charged, like the extents that it has created.
-Controllers of 0.4.0 ignore the charges.
+**Cost.** One more commit for a provisioner's growth. Controllers of 0.4.0 ignore the charges.
+
+## A refused growth kept its charge (tfix2-1)
+
+The first fix kept the charge of a growth that failed later, because its extents remain. A tester of the fixes (a model) showed the cost: after a growth that lacked
+space, 8 MiB of volumes exhausted a quota of 320 MiB, and no command showed or cleared that.
+
+A failed growth now ends its charge. The key remembers its size, and the charges stay only once those sizes add up to four times the quota, which still bounds the extents.
+The test is `test_growth_that_lacks_space_takes_nothing_from_the_quota`.

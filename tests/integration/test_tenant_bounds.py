@@ -193,3 +193,20 @@ def test_growths_that_the_quota_refuses_create_no_extents(start_cluster, tmp_pat
     with ThreadPoolExecutor(9) as executor:
         assert sorted(executor.map(grow_volume, range(9))) == [0] + [1] * 8
     assert cluster.run_json("status")["extent_count"] == 4096 + 8
+
+
+def test_growth_that_lacks_space_takes_nothing_from_the_quota(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3, disk_size="256MiB")
+    # The total space then suffices, so the refusal follows the charge.
+    cluster.run("disk", "add", "--server=storage-0", "--size=1GiB")
+    cluster.wait_until_healthy()
+    user = issue_certificate(cluster, "provisioner", "east", "--prefix=east-", "--quota=320MiB")
+    user.run("volume", "create", "east-a", "--size=8MiB", "--reserve")
+    assert_refused(user, "volume", "grow", "east-a", "--size=300MiB", message="no space to reserve")
+
+    def can_create():
+        arguments = ("volume", "create", "east-b", "--size=32MiB")
+        return user.run(*arguments, expected_status=None).returncode == 0
+
+    # Another controller can still be running a duplicate of the growth.
+    wait_until(can_create, "the end of the charge")

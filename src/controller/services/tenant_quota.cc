@@ -11,13 +11,18 @@ namespace {
 /// One key serves all tenants, because prefixes can overlap.
 constexpr std::string_view kQuotaFenceKey = "quota_fence";
 
+constexpr uint64_t kFailedGrowthQuotaFactor = 4;
+
+GrowthCharge get_growth_charge(const MapState& state, VolumeId volume) {
+  const std::string* value = state.find_stored_value(make_growth_charge_key(volume));
+  const GrowthCharge empty{volume};
+  return value != nullptr ? decode_record<GrowthCharge>(*value).value_or(empty) : empty;
+}
+
 /// A growth creates the extents and raises the reservation before the size.
 uint64_t get_charged_bytes(const MapState& state, const VolumeRecord& volume) {
-  const std::string* value = state.find_stored_value(make_growth_charge_key(volume.id));
-  const GrowthCharge charge = value != nullptr
-                                  ? decode_record<GrowthCharge>(*value).value_or(GrowthCharge())
-                                  : GrowthCharge();
-  return std::max({volume.size_bytes, volume.reserved_bytes, charge.size_bytes});
+  return std::max(
+      {volume.size_bytes, volume.reserved_bytes, get_growth_charge(state, volume.id).size_bytes});
 }
 
 }  // namespace
@@ -68,10 +73,25 @@ Result<void> charge_growth(Transaction& transaction, const MapState& state, cons
                            const VolumeRecord& volume, uint64_t size_bytes) {
   if (!is_provisioner(peer.identity) || size_bytes <= get_charged_bytes(state, volume)) return {};
   EVAC_TRY(enforce_quota(transaction, state, peer, volume, size_bytes));
-  add_guarded_change(
-      transaction, state,
-      encode_record(make_growth_charge_key(volume.id), GrowthCharge{volume.id, size_bytes}));
+  GrowthCharge charge = get_growth_charge(state, volume.id);
+  charge.size_bytes = size_bytes;
+  add_guarded_change(transaction, state, encode_record(make_growth_charge_key(volume.id), charge));
   return {};
+}
+
+void release_growth_charge(Transaction& transaction, const MapState& state, const RpcPeer& peer,
+                           VolumeId volume, uint64_t size_bytes) {
+  GrowthCharge charge = get_growth_charge(state, volume);
+  if (!is_provisioner(peer.identity) || charge.size_bytes != size_bytes) return;
+  charge.size_bytes = 0;
+  charge.failed_size_bytes = std::max(charge.failed_size_bytes, size_bytes);
+  uint64_t failed_bytes = charge.failed_size_bytes;
+  for (const auto& [id, other] : state.get_volumes()) {
+    if (id == volume || !other.name.starts_with(peer.identity->volume_prefix)) continue;
+    failed_bytes += get_growth_charge(state, id).failed_size_bytes;
+  }
+  if (failed_bytes / kFailedGrowthQuotaFactor > peer.identity->quota_bytes) return;
+  add_guarded_change(transaction, state, encode_record(make_growth_charge_key(volume), charge));
 }
 
 Transaction list_ended_charges(const MapState& state) {
@@ -80,7 +100,8 @@ Transaction list_ended_charges(const MapState& state) {
     if (transaction.changes.size() == Transaction::kMaximumSize) break;
     const GrowthCharge charge = decode_record<GrowthCharge>(value).value_or(GrowthCharge());
     const VolumeRecord* volume = state.find_volume(charge.volume);
-    if (volume == nullptr || volume->size_bytes >= charge.size_bytes) {
+    if (volume == nullptr ||
+        volume->size_bytes >= std::max(charge.size_bytes, charge.failed_size_bytes)) {
       add_guarded_change(transaction, state, {key});
     }
   }

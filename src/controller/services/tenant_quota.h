@@ -21,6 +21,11 @@ Result<void> enforce_quota(Transaction& transaction, const MapState& state, cons
 Result<void> charge_growth(Transaction& transaction, const MapState& state, const RpcPeer& peer,
                            const VolumeRecord& volume, uint64_t size_bytes);
 
+/// Ends the charge of a growth to `size_bytes` that has failed. It stays if the failed growths of
+/// the tenant, whose extents remain, would add up to over four times its quota.
+void release_growth_charge(Transaction& transaction, const MapState& state, const RpcPeer& peer,
+                           VolumeId volume, uint64_t size_bytes);
+
 /// Returns the deletions of the charges of growths that have completed or have lost their volume.
 Transaction list_ended_charges(const MapState& state);
 

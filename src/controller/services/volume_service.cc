@@ -258,8 +258,17 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
                                request.size_bytes);
         })));
   }
-  const VolumeRecord grown = EVAC_CO_TRY(
-      co_await extend_volume(request.volume, request.reference, request.size_bytes, false, peer));
+  Result<VolumeRecord> extension =
+      co_await extend_volume(request.volume, request.reference, request.size_bytes, false, peer);
+  if (!extension && is_provisioner(peer->identity)) {
+    // After a failure, the charge stays, as that of an interrupted growth does.
+    std::ignore = co_await extensions_.update(
+        [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          release_growth_charge(transaction, state, *peer, request.volume, request.size_bytes);
+          return {};
+        });
+  }
+  const VolumeRecord grown = EVAC_CO_TRY(std::move(extension));
   // An open without controllers takes the size from the members of the first extent.
   if (const Result<ObservedEntry> first = controller_.observe_entry({grown.id, 0})) {
     const TimePoint deadline = get_now() + 2 * kRevisionDeliveryTimeout;
