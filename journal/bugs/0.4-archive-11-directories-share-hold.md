@@ -7,8 +7,8 @@
 **Cause.** A restricted certificate could use only the hold with its own name.
 
 **Fix.** It can also use `LABEL@NAME`, and a backup labels its hold with the hash of its directory. No name contains `@`. A plain prefix would have let `vault` release the holds of `vault-2`.
-The first backup after the upgrade moves the former hold. Against a controller of 0.4, it uses the former name.
+Against a controller of 0.4, it uses the former name. A first version also moved the former hold, but a tester found that it took a mirror's, so the operator releases it.
 
-**Cost.** A certificate can keep eight snapshots of a volume instead of two. Mirrors keep the plain name, so two secondaries still need two certificates.
+**Cost.** A certificate can keep eight snapshots of a volume instead of two. A job that changes its directory must release the former hold, or is refused at the fifth. Mirrors keep the plain name, so two secondaries still need two certificates.
 
 **Test.** `test_reader_certificate_keeps_one_base_for_each_directory`.

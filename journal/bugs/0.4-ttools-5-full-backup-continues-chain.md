@@ -8,5 +8,6 @@
 
 **Fix.** A full backup records a `chain_generation`, which `--full` raises above all others in the directory. The order of the snapshots decides only between equal generations,
 so a backup that is full for lack of a base does not end a later chain. The time of writing would have served too, but the clocks of hosts that share a directory can differ.
+Such a backup takes the highest generation of its own volume. It first took that of the directory, and a tester found that repairing an old backup then ended the current chain.
 
-**Test.** `FullBackupOfAnEarlierSnapshotEndsTheFormerChain` and `test_full_backup_of_an_earlier_snapshot_starts_a_new_chain`.
+**Test.** `test_repair_of_a_former_backup_ends_no_chain_in_a_shared_directory`, `FullBackupOfAnEarlierSnapshotEndsTheFormerChain` and `test_full_backup_of_an_earlier_snapshot_starts_a_new_chain`.

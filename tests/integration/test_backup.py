@@ -232,13 +232,13 @@ def test_reader_certificate_keeps_one_base_for_each_directory(start_cluster, tmp
 
     back_up(reader, "scans/s0", tmp_path / "daily")
     [daily] = list_holds()[0]
-    # Release 0.4 has left this hold.
+    # A mirror with the same certificate has this hold.
     reader.run("snapshot", "hold", "scans/s0", "vault")
     reader.run("snapshot", "release", "scans/s0", daily)
     back_up(reader, "scans/s0", tmp_path / "weekly")
     [weekly] = set(list_holds()[0]) - {"vault"}
     back_up(reader, "scans/s1", tmp_path / "daily")
-    assert list_holds() == [[weekly], [daily], []]
+    assert list_holds() == [["vault", weekly], [daily], []]
 
 
 def test_full_backup_of_an_earlier_snapshot_starts_a_new_chain(cluster, tmp_path):

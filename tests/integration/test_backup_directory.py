@@ -129,3 +129,17 @@ def test_verify_takes_a_manifest_and_list_names_a_missing_base(module_cluster, t
     base.unlink()
     listing = module_cluster.run("backup", "list", "--directory", tmp_path)
     assert f"without its base {base.name}" in listing.stderr
+
+
+def test_repair_of_a_former_backup_ends_no_chain_in_a_shared_directory(module_cluster, tmp_path):
+    def create_backup(name, *flags):
+        return module_cluster.run_json("backup", "create", name, "--directory", tmp_path, *flags)
+
+    for name in ("repaired", "neighbor"):
+        create_history(module_cluster, name)
+    former = create_backup("repaired/s0")
+    current = create_backup("repaired/s1", "--full")
+    create_backup("neighbor/s0", "--full")
+    Path(former["path"]).write_bytes(b"damaged")
+    assert create_backup("repaired/s0")["base_uuid"] is None
+    assert create_backup("repaired/s2")["base_uuid"] == current["uuid"]

@@ -20,10 +20,13 @@ Result<std::vector<BackupManifest>> list_full_backups(const std::filesystem::pat
 
 }  // namespace
 
-Result<uint64_t> find_chain_generation(const std::filesystem::path& directory) {
+Result<uint64_t> find_chain_generation(const std::filesystem::path& directory,
+                                       const std::function<bool(const BackupManifest&)>& filter) {
   uint64_t generation = 0;
-  for (const BackupManifest& full : EVAC_TRY(list_full_backups(directory)))
-    generation = std::max(generation, full.chain_generation.value_or(0));
+  for (const BackupManifest& full : EVAC_TRY(list_full_backups(directory))) {
+    if (!filter || filter(full))
+      generation = std::max(generation, full.chain_generation.value_or(0));
+  }
   return generation;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "map/volume_record.h"
@@ -18,8 +19,11 @@ struct BackupBase {
   std::vector<std::string> warnings;
 };
 
-/// Returns the highest BackupManifest::chain_generation in `directory`, or 0.
-Result<uint64_t> find_chain_generation(const std::filesystem::path& directory);
+/// Returns the highest BackupManifest::chain_generation in `directory`, or 0. A `filter` selects
+/// the backups.
+Result<uint64_t> find_chain_generation(
+    const std::filesystem::path& directory,
+    const std::function<bool(const BackupManifest&)>& filter = {});
 
 /// Returns the newest of the `candidates` that has a complete chain in `directory`, unless a later
 /// full backup of the volume has ended that chain, or the chain has the maximum length.

@@ -47,30 +47,6 @@ std::string make_hold_name(const FoundSnapshot& found, const std::string& direct
                                   : found.required_hold;
 }
 
-/// Up to release 0.4, a certificate held the base under its own name. Moves that hold to `hold`,
-/// unless `hold` is in use already. Returns true if it has done so.
-Result<bool> label_former_hold(ClusterSession& session, const FoundSnapshot& found,
-                               const std::string& directory) {
-  const std::string hold = make_hold_name(found, directory);
-  const std::vector<SnapshotRecord> snapshots = list_ready_snapshots(found.volume);
-  bool is_moved = false;
-  for (const SnapshotRecord& snapshot : snapshots) {
-    if (std::ranges::count(snapshot.holds, hold) > 0) return false;
-  }
-  for (const SnapshotRecord& snapshot : snapshots) {
-    const auto path = std::filesystem::path(directory) / make_backup_name(snapshot.uuid);
-    if (std::error_code absence; std::ranges::count(snapshot.holds, found.required_hold) == 0 ||
-                                 !std::filesystem::exists(path, absence)) {
-      continue;
-    }
-    const std::vector<SnapshotReference> references = {{found.volume.id, snapshot.uuid}};
-    EVAC_TRY(session.call_controller(HoldSnapshotsRequest{references, hold}));
-    EVAC_TRY(session.call_controller(HoldSnapshotsRequest{references, found.required_hold, true}));
-    is_moved = true;
-  }
-  return is_moved;
-}
-
 /// Other commands can wait with holds of the same name, so those stay unless the certificate has
 /// its maximum, as after an interrupted backup.
 Result<void> hold_waiting_snapshot(ClusterSession& session, const FoundSnapshot& found,
@@ -101,8 +77,6 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
       }));
   // The former holder of the lock can have moved the hold.
   FoundSnapshot found = EVAC_TRY(fetch_snapshot(session, options.source));
-  if (EVAC_TRY(label_former_hold(session, found, options.directory)))
-    found = EVAC_TRY(fetch_snapshot(session, options.source));
   found.snapshot = EVAC_TRY(find_ready_snapshot(found.volume, uuid));
   const SnapshotRecord& snapshot = found.snapshot;
   const std::filesystem::path path =
@@ -135,8 +109,13 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
         base_uuid = base.uuid;
       std::optional<uint64_t> chain_generation;
       if (!base_uuid) {
-        chain_generation =
-            EVAC_CO_TRY(find_chain_generation(directory->get_path())) + (options.is_full ? 1 : 0);
+        // Without `--full`, the generations of other volumes must not end this one's chain.
+        const auto is_counted = [&](const BackupManifest& full) {
+          return options.is_full || full.volume_creation_id == found.volume.creation_id ||
+                 std::ranges::count(snapshots, full.uuid, &SnapshotRecord::uuid) > 0;
+        };
+        chain_generation = EVAC_CO_TRY(find_chain_generation(directory->get_path(), is_counted)) +
+                           (options.is_full ? 1 : 0);
       }
       const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await open_snapshot(client, found));
       ChangedRanges ranges =
