@@ -187,7 +187,8 @@ TEST_F(RunningWriterTest, IdlePolledOwnerOutlastsARestartOfAllControllers) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     bool has_written = false;
     Machine polled(simulator, fabric, "polled", make_polled_writer(has_written));
-    while (!has_written) co_await sleep_for(1ms);
+    co_await sleep_for(kStartTime);
+    EXPECT_TRUE(has_written);
     polled.pause_process();
     stop_controllers();
     start_controllers();
@@ -203,7 +204,8 @@ TEST_F(RunningWriterTest, EndOfAPolledOwnerOutlastsARestartOfAllControllers) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     bool has_written = false;
     Machine polled(simulator, fabric, "polled", make_polled_writer(has_written));
-    while (!has_written) co_await sleep_for(1ms);
+    co_await sleep_for(kStartTime);
+    EXPECT_TRUE(has_written);
     polled.stop_process(StopKind::kill);
     co_await sleep_for(10s);
     stop_controllers();
