@@ -21,3 +21,6 @@ match the source's export name, so the state machine is unchanged. Only storage 
 
 **Cost.** The command line of 0.4.0 refuses `--successor-of` across certificates. The ids that controllers of 0.4.0 have disclosed stay valid until their sessions end.
 The token of an attachment from before 0.4 is a constant that cannot be concealed, so the controllers refuse it as a predecessor.
+
+A tester of the fixes (a model) found that concealment broke `volume export` of an idle volume beside controllers of 0.4.0, because the command compares the last activation id
+across responses (tfix2-6). That id now stays visible once its session has released the volume. The test is `test_activation_of_a_released_writer_is_not_concealed`.

@@ -31,7 +31,9 @@ VolumeRecord conceal_sessions(VolumeRecord volume, const std::optional<PeerIdent
   }
   if (state.last_writer != TokenId::none && is_foreign(state.last_owner)) {
     conceal(state.last_writer);
-    conceal(state.last_writer_activation);
+    // A released session never uses the id again, and `volume export` compares it across the
+    // responses of controllers of release 0.4, which conceal nothing.
+    if (volume.has_owner() || state.activation) conceal(state.last_writer_activation);
   }
   if (is_foreign(state.last_owner)) std::ranges::for_each(state.owner_tokens, conceal);
   for (Standby& standby : state.standbys) {

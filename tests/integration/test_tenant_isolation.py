@@ -7,6 +7,7 @@ import pytest
 
 from conftest import open_cluster
 from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from role_methods import METHODS, PERMITTED_METHODS
 from rpc_connection import INVALID_ARGUMENT, PERMISSION_DENIED, SUCCESS, encode_fields
 from test_tenants import issue_certificate
@@ -176,3 +177,19 @@ def test_destination_with_another_certificate_succeeds_a_concealed_token(cluster
         handles.append(connect_export(cluster, export_name, identity))
     handles[-1].pwrite(DATA, 0)
     assert cluster.run_json("volume", "show", "migrated")["owner"].startswith("third@")
+
+
+def test_activation_of_a_released_writer_is_not_concealed(cluster):
+    """`volume export` compares it with that from a controller of release 0.4."""
+    cluster.create_volume("beta-idle", MIB)
+    handle = connect_export(cluster, "beta-idle", "beta-client")
+    handle.pwrite(DATA, 0)
+    handle.shutdown()
+    wait_until(lambda: not cluster.run_json("volume", "show", "beta-idle")["owner"], "the release")
+    sizes = []
+    for identity in ("beta-client", "beta-reader"):
+        connection = connect_controller(cluster, identity)
+        assert connection.call(METHODS["open_volume"], "beta-idle") == SUCCESS
+        sizes.append(len(connection.last_body))
+    # Concealment shortens a token by at most 7 bytes, and an activation id by about 15.
+    assert sizes[0] - sizes[1] < 15
