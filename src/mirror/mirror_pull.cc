@@ -111,7 +111,12 @@ class MirrorPull {
       if (const SnapshotRecord* later = find_snapshot(source, base);
           later != nullptr && later->limit > snapshot.limit) {
         reverse_changes_ = EVAC_CO_TRY(co_await list_reverse_changes(copy.name, snapshot, *later));
-        required_bytes = kReversePullSpaceFactor * count_data_bytes(*reverse_changes_);
+        ChangedRanges allocation;
+        if (snapshot.size_bytes > later->size_bytes)
+          allocation = EVAC_CO_TRY(co_await list_source_changes(copy.name, snapshot, Uuid()));
+        required_bytes =
+            kReversePullSpaceFactor * count_reverse_bytes(*reverse_changes_, std::move(allocation),
+                                                          later->size_bytes, snapshot.size_bytes);
       }
       EVAC_CO_TRY(co_await open_target(copy, snapshot, required_bytes));
       request.members.push_back({{copy.id, targets_.back().record.transfer->token},
@@ -132,13 +137,19 @@ class MirrorPull {
     co_return {};
   }
 
+  Task<Result<ChangedRanges>> list_source_changes(const std::string& volume_name,
+                                                  const SnapshotRecord& snapshot, Uuid base) {
+    const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await source_.get_client().open_volume(
+        volume_name + '/' + snapshot.name, {.volume_uuid = snapshot.uuid}));
+    co_return co_await list_changed_ranges(*source, base);
+  }
+
   /// Returns the ranges in which the source's `snapshot` can differ from its `later` one.
   Task<Result<ChangedRanges>> list_reverse_changes(const std::string& volume_name,
                                                    const SnapshotRecord& snapshot,
                                                    const SnapshotRecord& later) {
-    const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await source_.get_client().open_volume(
-        volume_name + '/' + later.name, {.volume_uuid = later.uuid}));
-    const ChangedRanges changes = EVAC_CO_TRY(co_await list_changed_ranges(*source, snapshot.uuid));
+    const ChangedRanges changes =
+        EVAC_CO_TRY(co_await list_source_changes(volume_name, later, snapshot.uuid));
     co_return reverse_changed_ranges(changes, later.size_bytes, snapshot.size_bytes);
   }
 

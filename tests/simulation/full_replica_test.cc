@@ -337,6 +337,20 @@ TEST_P(UndoneWriteTest, StaysOnceAHolderHasServedIt) {
 
 INSTANTIATE_TEST_SUITE_P(Restarts, UndoneWriteTest, testing::Bool());
 
+TEST_F(FullReplicaTest, WriteOverRetainedContentsIsNotWithheldForAnUndo) {
+  cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    constexpr uint64_t kIndex = kFittingBlockCount - kMaximumRangeBlocks;
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        CreateSnapshotRequest{"volume", "first", get_random().draw_uuid()}, 1min));
+    co_await write_without_lease(client, *volume, kIndex, 1, ErrorCode::io_error);
+    EXPECT_TRUE(co_await call_replica(client, find_large_disk(), Generation::none,
+                                      ReadBlockRequest{.index = kIndex}));
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, ReadDuringAnUndoReturnsTheFormerContents) {
   cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

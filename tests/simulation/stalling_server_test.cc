@@ -1,6 +1,8 @@
 // Servers that stall briefly and answer after all, as on overcommitted hosts. All times are
 // virtual.
 
+#include <gmock/gmock.h>
+
 #include "simulation/client_stall_fixture.h"
 
 namespace evac::simulation::stalling_server_test {

@@ -75,7 +75,7 @@ uint64_t get_moves_per_disk(const ClusterRecord& cluster);
 double get_copy_load(const Fleet& fleet, DiskId disk, double added_work = 0);
 ReplicaSet replace_disk(ReplicaSet disks, DiskId source, DiskId target);
 /// Returns the class that placement applies. No command changes that of a volume in the trash, so
-/// it yields if only the other kind can receive extents.
+/// it yields if its kind is retired.
 DiskClass get_disk_class(const Fleet& fleet, const MapState& state, VolumeId volume);
 /// Returns "disk", "hdd disk" or "ssd disk". A fleet of only that kind needs no qualifier.
 std::string describe_target_kind(const Fleet& fleet, DiskClass disk_class);

@@ -153,6 +153,8 @@ TEST_F(DiskClassTest, OnlyVolumeInTheTrashLeavesAClassThatIsRetired) {
   flag_disk(1);
   EXPECT_EQ(choose_drain_set(VolumeState::trashed), make_set(2, 3, 4));
   flag_disk(4);
+  EXPECT_EQ(choose_drain_set(VolumeState::trashed), entry.current);
+  for (const uint32_t number : {2, 3}) flag_disk(number);
   EXPECT_EQ(choose_drain_set(VolumeState::ready), entry.current);
   EXPECT_GT(choose_drain_set(VolumeState::trashed).back(), DiskId{4});
 }

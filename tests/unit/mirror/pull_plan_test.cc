@@ -162,6 +162,12 @@ TEST_F(PullPlanTest, ReverseChangesCoverWhatTheLaterSnapshotDoesNotList) {
             (ChangedRanges{{0, kBlockSize}, {2 * kBlockSize, 6 * kBlockSize}}));
 }
 
+TEST_F(PullPlanTest, HolesBeyondTheLaterSnapshotNeedNoSpace) {
+  const ChangedRanges changes = reverse_changed_ranges({{0, kBlockSize}}, 4 * kMiB, kGiB);
+  const ChangedRanges allocation{{0, 4 * kMiB}, {6 * kMiB, kMiB}, {7 * kMiB, kMiB, true}};
+  EXPECT_EQ(count_reverse_bytes(changes, allocation, 4 * kMiB, kGiB), kBlockSize + kMiB);
+}
+
 TEST_F(PullPlanTest, LockIsMissingUntilTheCopyHasItOrALongerOne) {
   const Uuid uuid = take_snapshot("monday");
   pull_snapshots();
