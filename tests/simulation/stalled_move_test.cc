@@ -28,7 +28,8 @@ class PausedMoveTest : public ScriptedExtentTest {
  protected:
   static constexpr uint32_t kBlockCount = 16384;
 
-  PausedMoveTest() : ScriptedExtentTest({.server_count = 4, .extent_blocks = kBlockCount}) {}
+  explicit PausedMoveTest(size_t server_count = 4)
+      : ScriptedExtentTest({.server_count = server_count, .extent_blocks = kBlockCount}) {}
 
   Task<void> crash_writer() { return write_and_crash(simulator, fabric, cluster, 1); }
 
@@ -82,6 +83,37 @@ TEST_F(PausedMoveTest, IsCancelledOnceTrimsWaitForAFloor) {
       }
     }
     EXPECT_EQ(map.find_entry(extent)->current, entry.current);
+    co_return {};
+  });
+}
+
+class DisjointPausedMoveTest : public PausedMoveTest {
+ protected:
+  DisjointPausedMoveTest() : PausedMoveTest(9) {}
+};
+
+TEST_F(DisjointPausedMoveTest, IsCancelledOnceTrimsOfAnotherExtentWaitForAFloor) {
+  script_timeout = 10min;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    constexpr uint64_t kExtentSize = uint64_t{kBlockCount} * kBlockSize;
+    const CreateVolumeRequest request{
+        .name = "volume", .size_bytes = 64 * kExtentSize, .stripe_width = 1};
+    extent = {EVAC_CO_TRY(co_await client.get_controllers().call(request)).id, 0};
+    entry = *map.find_entry(extent);
+    EVAC_CO_TRY(co_await open_transition(client));
+    co_await crash_writer();
+    ExtentId other = extent;
+    const auto is_member = [&](DiskId disk) { return map.find_entry(extent)->has_member(disk); };
+    while (std::ranges::any_of(map.find_entry(other)->get_members(), is_member)) ++other.index;
+    const auto volume =
+        EVAC_CO_TRY(co_await client.open_volume("volume", {.client = {.host = "writer"}}));
+    for (uint64_t index = 0; index < kBlockCount && map.find_entry(extent)->is_moving(); ++index) {
+      const uint64_t offset = other.index * kExtentSize + index * kBlockSize;
+      EVAC_CO_TRY(co_await volume->write(offset, make_block(1)));
+      EVAC_CO_TRY(co_await volume->write_zeroes(offset, kBlockSize));
+    }
+    EXPECT_FALSE(map.find_entry(extent)->is_moving());
+    EXPECT_GT(map.find_entry(extent)->epoch, entry.epoch);
     co_return {};
   });
 }

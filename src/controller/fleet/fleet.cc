@@ -153,6 +153,7 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
     std::optional<HealthSample> health;
     if (!report.health) health = std::move(disk.report.health);
     disk.report = report;
+    if (report.usage.is_index_filling) filling_index_expiry_time_ = get_now() + kHeartbeatTimeout;
     if (report.degraded_extent_count < disk.lowest_degraded_count) {
       disk.lowest_degraded_count = report.degraded_extent_count;
       disk.verification_time = get_now();

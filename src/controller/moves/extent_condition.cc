@@ -201,7 +201,11 @@ bool awaits_sweep(const MapState& state, VolumeId id) {
 
 bool is_extent_awaited(const Fleet& fleet, const MapState& state, ExtentId extent,
                        const ExtentEntry& entry) {
-  return awaits_sweep(state, extent.volume) || awaits_floor(fleet, entry);
+  if (awaits_sweep(state, extent.volume) || awaits_floor(fleet, entry)) return true;
+  if (!fleet.has_filling_index()) return false;
+  // No extent of an unsettled volume gets a floor, and its sweep needs this one.
+  const VolumeRecord* volume = state.find_volume(extent.volume);
+  return volume != nullptr && !volume->is_settled() && volume->has_owner();
 }
 
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry,
