@@ -183,7 +183,8 @@ The machines mostly waited, and first of all **for the leader**. Half of the cop
 - In the first 100 s, 25,800 moves failed and were planned again: 14,100 because a call to a server got no answer in time, and 11,700 because the entry or its condition had changed.
 - The leader used 1.7 cores, and its machine sent 30,000 packets a second. From the totals of its threads, the main thread was busy for about 80% of the whole run. No profile was taken.
 
-The next steps are a profile of the leader with 15,000 moves, one poll for each server instead of each member of each move, and a plan that outlasts a timeout.
+**That diagnosis was probably wrong.** The leader's load hardly changed over the run, and its scheduler had a [wait without a bound](bugs/0.4-scale-1-repairs-wait-for-completions.md).
+All timeouts came from [25 addresses](bugs/0.4-scale-2-starved-server-keeps-extents.md). The steps planned before that finding were a profile of the leader with 15,000 moves, one poll for each server instead of each member of each move, and a plan that outlasts a timeout.
 
 ### The loss of a rack
 

@@ -136,3 +136,8 @@ One attempt had accepted the first disk while the second was being reopened, so 
 
 The integration step ran once at 52499e87 with six workers, beside builds that kept the load between 40 and 80 on 32 cores. Of 974 tests, only the set-up of `firewall_defeats_connection_reset.py` failed,
 probably because qemu had not opened its volume after 2 s. The script now waits for qemu's prompt first.
+
+## Later changes
+
+- `DiskClassTest.OnlyVolumeInTheTrashLeavesAClassThatIsRetired` expected a trashed extent to leave its class with two of four disks flagged. That was [a bug](bugs/0.4-tfix3-regressions-of-three-fixes.md); it now expects that only with all four.
+- `OwnershipMonitor::has_excluded_predecessor` was read by a model that did not write it. It excuses only refusals, so it hides no second writer. It is wider than the product's rule, because it does not require that the earlier connection was in fact refused.

@@ -70,4 +70,4 @@ Some clients also had a read p99 of 300 ms. The hedge is not the cause: a read o
 | 24% writes, to 2,048 blocks | 67 | 438 |
 | 24% writes, to 16 blocks | 291 | 429 |
 
-Keeping the substitute while the server stays slow would avoid both. That was not built: the controllers have no measure of when such a server has recovered, and it would then have to copy all the writes that it has missed.
+A server that is late most of the time [now loses its written extents](bugs/0.4-scale-2-starved-server-keeps-extents.md). Keeping the substitute while the server stays slow would avoid both. That was not built: the controllers have no measure of when such a server has recovered, and it would then have to copy all the writes that it has missed.

@@ -5,14 +5,15 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 
 ## Bugs of release 0.4
 
-- [`--lock 6M` locked for six minutes (archive-9)](0.4-archive-9-months-as-minutes.md)
-- [`key rotate` failed when its controller paused](0.4-key-rotation-waits-for-paused-controller.md)
-- [`key rotate` rotated three times on a slow machine](0.4-ci-hedged-key-rotation.md)
-- [`volume show` kept the controllers busy after its callers had gone (overload-5)](0.4-overload-5-volume-show-outlives-callers.md)
 - [A `client` certificate changed a snapshot through a lagging server (clients2-1, connectors-18)](0.4-clients2-1-client-changes-snapshot.md)
 - [A backup took half of its volume's limit (archive-10)](0.4-archive-10-backup-takes-limit.md)
+- [A backup took half of its volume's limit](0.4-archive-10-backup-takes-half-of-limit.md)
+- [A block got `ENOSPC` just after its trim (writelog-2)](0.4-writelog-2-enospc-after-logged-trim.md)
+- [A change of class moved nothing (drains-12, drains-14)](0.4-drains-12-14-class-change-moves-nothing.md)
+- [A client leased all free space (tenants-8)](0.4-tenants-8-leases-take-all-space.md)
 - [A client that had opened 10,000 volumes was fenced while it wrote (clients2-3)](0.4-clients2-3-session-report-exceeds-its-limit.md)
 - [A cluster refused the restore of its own large volume (backup-16)](0.4-backup-16-restore-of-large-volume.md)
+- [A dead polled owner kept its volume, and a live one lost it (connectors-17, client-3)](0.4-connectors-17-client-3-polled-owner.md)
 - [A deeply nested manifest crashed the backup commands (tenants-17)](0.4-tenants-17-nested-manifest.md)
 - [A delayed creation gave a deleted UUID to other contents (snapshots-12)](0.4-snapshots-12-reused-uuid.md)
 - [A deleted snapshot's version was never freed (A31, seed 780022757)](0.4-A31-retained-version-is-never-freed.md)
@@ -20,87 +21,154 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A deletion that had failed took effect when a partition healed (clients2-5)](0.4-clients2-5-failed-deletion-takes-effect.md)
 - [A device that died during its scan counted as an empty ring (followup-3)](0.4-followup-3-dead-device-reads-as-empty-ring.md)
 - [A disk that could not store its replay never opened (writelog-1, writelog-4)](0.4-writelog-1-4-replay-keeps-disk-closed.md)
+- [A drain could not enter a class in two racks (drains-6)](0.4-drains-6-drain-cannot-enter-two-rack-class.md)
 - [A drain triples the write p99 of slow disks (site-7)](0.4-site-7-drain-delays-writes-on-slow-disks.md)
 - [A drain's target damages a block after its read-back (drains-1, A9)](0.4-drains-1-damage-after-read-back.md)
+- [A drive that hangs in a flush prevents its server's restart (J36, J37, J38)](0.4-J38-hung-flush-prevents-restart.md)
 - [A failed demotion left no writable site (archive-6, field-6)](0.4-archive-6-demotion-without-snapshot.md)
-- [A failed write can change a block under the destination of a migration (A16, open)](0.4-A16-failed-write-changes-migrated-block.md)
+- [A failed write could change a block under the destination of a migration (A16)](0.4-A16-failed-write-changes-migrated-block.md)
 - [A flash device that returned after a rebuild stayed offline (fixes2-5)](0.4-fixes2-5-flash-device-stays-offline-after-rebuild.md)
+- [A forced promotion combined snapshots of different instants (ttools-2)](0.4-ttools-2-promotion-mixes-instants.md)
 - [A forced promotion of a group mixed two snapshots (backup-8)](0.4-backup-8-promotion-by-name.md)
 - [A full record space lost and damaged snapshots](0.4-snapshots-2-full-record-space-loses-snapshots.md)
 - [A full server aborted after its restart (review-2)](0.4-review-2-full-server-aborts-at-restart.md)
 - [A gateway without controllers opened a partial volume (snapshots-6, connectors-2)](0.4-snapshots-6-open-of-partial-volume.md)
 - [A group with a new member could not be promoted (field-5)](0.4-field-5-grown-group.md)
+- [A guest on a gateway's machine was named by the floating address (connectors-5)](0.4-connectors-5-floating-address-names-guest.md)
+- [A killed `volume detach` removed the device later (J48)](0.4-J48-killed-detach-removes-device.md)
+- [A killed guest kept its restart from writing (connectors-4)](0.4-connectors-4-killed-guest-blocks-its-restart.md)
+- [A killed reader kept a writer from releasing its volume (connectors-12, core-4)](0.4-connectors-12-killed-reader-prevents-release.md)
 - [A large site confirmed a restored map without a possible write set](0.4-A12-restored-etcd-serves-old-data.md)
 - [A late promotion let the base of the failback expire (archive-8)](0.4-archive-8-failback-base-expires.md)
 - [A loss that was accepted during a pull was never restored (tools2-1)](0.4-tools2-1-loss-during-transfer.md)
 - [A migrated guest wrote after `volume fence` (connectors-6)](0.4-connectors-6-guest-writes-after-fence.md)
 - [A mirror without any pull raised no check (backup-13)](0.4-backup-13-no-first-pull.md)
 - [A partitioned gateway reported the size from before a growth (J19)](0.4-J19-former-size-in-a-partition.md)
+- [A paused move blocked snapshots and trims (drains-4, drains-5)](0.4-drains-4-5-paused-move-blocks-sweep-and-floor.md)
 - [A planned promotion lacked the last writes after an early `mirror start` (backup-11)](0.4-backup-11-early-mirror-start.md)
 - [A power loss during a migration silently truncated a journal of format 1 (J14)](0.4-J14-migration-truncates-journal.md)
 - [A power loss restored the mark of a confirmed disk](0.4-seed-61-erased-mark-returns.md)
 - [A printed command ran a tenant's shell code, and lacked its options (tenants-5, tenants-11)](0.4-tenants-5-printed-command-runs-shell-code.md)
+- [A probe sent stray bytes on an idle connection (connectors-13)](0.4-connectors-13-probe-corrupts-idle-connection.md)
 - [A process of a new cluster got no revocation witnesses, or only one](0.4-ci-incomplete-witness-list.md)
 - [A promotion printed a time after writes that it lacked (backup-7)](0.4-backup-7-creation-time.md)
+- [A provisioner's refused commands left extents and snapshots (tenants-9, tenants-10)](0.4-tenants-9-10-refused-commands-leave-changes.md)
 - [A rack's loss stopped the controllers (overload-1, overload-2, overload-3)](0.4-overload-1-rack-loss-stops-controllers.md)
 - [A read times out on three saturated hard disks (open)](0.4-seeds-375-564-read-timeout-in-burst.md)
+- [A reader disconnected a guest, or invalidated printed options (connectors-7, connectors-8)](0.4-connectors-7-8-reader-changes-other-sessions.md)
 - [A rebuild merged the copies of former members (procedures-3, procedures-4, J7, J8)](0.4-procedures-3-missing-entry-counts-as-membership.md)
 - [A rebuild took the writes of one history for outdated](0.4-J6-floor-of-other-history-erases-blocks.md)
 - [A refused or failed revert left an intact volume partial (snapshots-8, snapshots-9, snapshots-10)](0.4-snapshots-8-9-10-revert-stays-partial.md)
+- [A refused session wrote after `volume unfence` (connectors-11, core-3)](0.4-connectors-11-refused-session-writes-again.md)
 - [A removal without --force gave up a write log (writelog-3, writelog-5)](0.4-writelog-3-5-removal-gives-up-log.md)
 - [A repeated backup exited 0 for a name that was not durable (followup-7)](0.4-followup-7-backup-not-durable.md)
+- [A reserved volume got `ENOSPC` in an approved stop (drains-11, J50)](0.4-drains-11-approved-stop-fails-reserved-volume.md)
+- [A reserved volume with a snapshot took another reservation (snapshots-5)](0.4-snapshots-5-trim-takes-other-reservation.md)
+- [A restart during the growth of etcd stopped the map](0.4-procedures-9-restart-during-growth.md)
+- [A restart of the cluster cancelled a grace period (procedures-15)](0.4-procedures-15-restart-cancels-grace-period.md)
 - [A restored image of etcd ended a lock](0.4-snapshots-13-restored-etcd-ends-lock.md)
 - [A restored volume had silently left its group (archive-2, archive-3)](0.4-archive-2-restored-volume-leaves-group.md)
 - [A revert released a user's hold (followup-8)](0.4-followup-8-revert-releases-hold.md)
 - [A revert that a loss had interrupted left its volume partial for ever](0.4-revert-stays-partial-after-loss.md)
 - [A rolled-back disk revived a discarded write (core-2, followup-1, A1)](0.4-core-2-discarded-write-returns.md)
 - [A salvage that was accepted before the reconciliation left a snapshot ready](0.4-tools2-2-salvage-leaves-snapshot-ready.md)
+- [A second certificate took a volume from its running owner (clients2-2)](0.4-clients2-2-other-certificate-takes-volume.md)
+- [A second guest took the volume of a reconnected one (connectors-3)](0.4-connectors-3-second-guest-takes-volume.md)
 - [A secondary that a pull had filled could not be promoted (backup-5, backup-12, backup-15)](0.4-backup-5-full-secondary.md)
 - [A server crashed when it registered again during `disk add` (followup-4)](0.4-followup-4-addition-outlives-registrar.md)
 - [A server stopped looking for its missing flash device (writelog-6)](0.4-writelog-6-late-flash-is-never-found.md)
+- [A server that is always short of CPU time triples the write p99](0.4-scale-2-starved-server-keeps-extents.md)
 - [A server that paused briefly lost its extents (overload-4)](0.4-overload-4-pausing-server-loses-extents.md)
 - [A session report ended another tenant's writer, or exhausted a controller (tenants-3, tenants-4)](0.4-tenants-3-session-report-ends-other-writer.md)
+- [A short outage failed writes of a deep queue (connectors-20, J59)](0.4-connectors-20-short-outage-fails-queued-writes.md)
 - [A silent NBD connection counted as open (J22), and a proxy hides a closed one (A11)](0.4-J22-A11-silence-counts-as-proof.md)
 - [A snapshot returned blocks that were written after it (core2-1)](0.4-core2-1-snapshot-reads-later-data.md)
+- [A standby target took the address without the ownership (connectors-9)](0.4-connectors-9-standby-takes-address.md)
 - [A stop after the removal of a dead disk was reported as unclean (fixes2-4)](0.4-fixes2-4-stop-after-disk-removal-is-unclean.md)
 - [A stop left writes in the log, or looked clean although it was not (writelog-7, followup-5)](0.4-writelog-7-followup-5-unclean-stop.md)
+- [A target without the cluster kept the floating address (connectors-14)](0.4-connectors-14-fenced-target-keeps-address.md)
 - [A third site kept data beyond the end of a smaller snapshot (backup-1)](0.4-backup-1-stale-tail.md)
 - [A version floor caused two histories](0.4-procedures-13-floor-causes-two-histories.md)
 - [A version that was destaged after its snapshot's deletion was never freed (seed 750000035)](0.4-seed-750000035-destaged-version-is-never-freed.md)
-- [accept-salvage gave up the write logs of the other members (followup-2)](0.4-followup-2-acceptance-ignores-logs-of-peers.md)
+- [A write that got `ENOSPC` was read before its undo (tcore-2)](0.4-tcore-2-undone-write-is-read.md)
+- [A write waited for the copy of its extent off two full disks (drains-10)](0.4-drains-10-write-waits-for-copy.md)
 - [After a rebuild, an acceptance ignored the missing logs of other members](0.4-fixes2-5-acceptance-after-rebuild-ignores-logs.md)
+- [After a transfer that does not fit, no revert fits either](0.4-ttools-3-4-failed-transfer-trims-changes.md)
+- [An abandoned trim took effect after a later read of its session (tclients-1)](0.4-tclients-1-abandoned-trim-follows-read.md)
 - [An abandoned write to a shared volume replaced a later one (core-1, followup-9, connectors-1, connectors-15)](0.4-core-1-abandoned-shared-write.md)
+- [An approved window blocked all writes](0.4-procedures-7-window-leaves-one-rack.md)
 - [An export left a hold that never ended (backup-14)](0.4-backup-14-export-leaks-hold.md)
 - [An export mixed text into its image, or replaced a new file (backup-10, backup-18)](0.4-backup-10-export-targets.md)
 - [An import purged the volume that another had just completed (backup-4)](0.4-backup-4-import-purges-complete-volume.md)
 - [An operator certificate alone destroyed a locked snapshot (tenants-1)](0.4-tenants-1-operator-destroys-locked-snapshot.md)
 - [An operator's `accept-salvage` damaged a locked snapshot (fixes3-4)](0.4-fixes3-4-operator-salvages-locked-snapshot.md)
 - [Blank disks hid a lost map](0.4-procedures-5-blank-disks-hide-lost-map.md)
+- [Certificate commands widened access silently (tenants-16, -25, -26)](0.4-tenants-16-25-26-certificate-commands.md)
 - [Concurrent backups destroyed a file or continued a former chain (backup-3, followup-6)](0.4-backup-3-concurrent-backups.md)
 - [Deleting snapshots aborted all three servers of an extent (snapshots-1, review-1)](0.4-snapshots-1-deletion-aborts-servers.md)
+- [Late heartbeats hid a critical status](0.4-procedures-12-late-heartbeats.md)
+- [Library clients that read once exceeded `volume limit` (clients2-4)](0.4-clients2-4-short-lived-clients-exceed-limit.md)
 - [Mirrors and backups took the data that a revert or promotion had given up (archive-4, backup-19)](0.4-archive-4-newest-snapshot-has-given-up-data.md)
 - [Missed renames lost names, and restored a fence](0.4-procedures-14-missed-change-is-merged-wrongly.md)
 - [No command rebuilt a map whose disks were all salvaged](0.4-procedures-8-salvaged-disks-block-rebuild.md)
 - [No locked snapshot reached the secondary (archive-1)](0.4-archive-1-mirror-skips-locked-snapshots.md)
+- [One certificate exhausted a gateway, or acted with its rights (tenants-13, -14, -15, -18, -19)](0.4-tenants-13-14-15-18-19-gateway-has-no-bounds.md)
+- [One source stopped the mirrors of the others (tenants-7, field-2)](0.4-tenants-7-field-2-one-source-stops-other-mirrors.md)
+- [One verified copy remained for a minute after a power loss (A24)](0.4-A24-one-verified-copy-after-power-loss.md)
 - [One write after an incomplete rebuild dropped a locked snapshot](0.4-snapshots-14-incomplete-rebuild-drops-snapshot.md)
 - [Operations before a late replay (J15)](0.4-J15-late-replay.md)
-- [qemu-img crashed on a long chain of backups (backup-9)](0.4-backup-9-long-chain.md)
+- [Overwrites returned extents to a drained disk (A25)](0.4-A25-overwrites-return-extents-to-drained-disk.md)
+- [Policies together exceeded the limit of snapshots](0.4-archive-7-policies-exceed-limit.md)
+- [Reads of holes waited for an absent server (core2-2, partly open)](0.4-core2-2-reads-of-holes-hang.md)
+- [Repairs and drains wait for as long as clients replace replicas](0.4-scale-1-repairs-wait-for-completions.md)
+- [Retired hard disks got new volumes, and kept those in the trash (field-3, field-7)](0.4-field-3-7-retirement-of-hard-disks.md)
+- [Revocations while the map cannot tell (tenants-20, -21, -24)](0.4-tenants-20-21-24-revocations-without-the-map.md)
 - [Snapshots changed after `accept-salvage` (snapshots-11, J3, A18, A2)](0.4-snapshots-11-acceptance-changes-snapshot.md)
 - [Snapshots could read wrong blocks after an incomplete rebuild](0.4-A3-J9-J17-snapshots-after-an-incomplete-rebuild.md)
+- [Snapshots failed beside a changing writer and a rolling restart (J57)](0.4-J57-sweep-misses-changing-writer.md)
 - [Submitted writes exhausted the memory of the library's process (connectors-16)](0.4-connectors-16-library-copies-exhaust-memory.md)
+- [The audit log lost operators' commands (tenants-6, tenants-12)](0.4-tenants-6-12-audit-log-loses-commands.md)
 - [The export of a shared volume had a state that never existed (backup-20, A8)](0.4-backup-20-shared-export.md)
 - [The fence of a failback stopped its pulls, and then its application (backup-6, archive-5)](0.4-backup-6-fence-stops-failback.md)
 - [The flash devices of retired servers kept the map unconfirmed (procedures-6, field-1)](0.4-procedures-6-retired-flash-blocks-map.md)
+- [The forecast and `volume set-class` ignored the space of a class (field-4, field-10)](0.4-field-4-10-space-of-classes.md)
 - [The import of a truncated pipe exited 0 (A4, backup-17)](0.4-backup-17-truncated-pipe.md)
+- [The leases of refused writes kept space from other volumes (drains-9)](0.4-drains-9-refused-leases-starve-writes.md)
+- [The probe of a refusing server prevented its replacement (tfix-1)](0.4-tfix-1-probe-prevents-replacement.md)
 - [The rebuild of the map exceeded etcd's request size (review-4)](0.4-review-4-rebuild-exceeds-a-transaction.md)
 - [The release of a mistyped hold reported success (archive-12)](0.4-archive-12-release-of-absent-hold.md)
+- [The relief of overfull disks stalled (drains-8, drains-13)](0.4-drains-8-13-making-room-stalls.md)
+- [The remaining suspected losses and wrong answers of release 0.4 (J12, J18, J20, J21, J25, A7, A10)](0.4-J12-J18-J20-J21-A7-A10-suspected-wrong-answers.md)
+- [The size of an extent omitted its retained versions (drains-2, drains-3, drains-15)](0.4-drains-2-3-15-extent-size-omits-snapshots.md)
+- [Three regressions of fixes, and a gap in one (tfix3-1 to -4)](0.4-tfix3-regressions-of-three-fixes.md)
 - [Three regressions of the fixes for missed snapshots](0.4-fixes2-1-2-3-regressions-of-unknown-limits.md)
+- [Trim records that snapshots retain filled the index (snapshots-4)](0.4-snapshots-4-retained-trims-fill-index.md)
+- [Two backup directories shared one hold](0.4-archive-11-directories-share-hold.md)
 - [Two backup directories took each other's hold (archive-11)](0.4-archive-11-shared-hold.md)
 - [Two doubtful cases were served instead of awaited (A5, J26, A6), and J13](0.4-A5-A6-old-value-instead-of-a-wait.md)
+- [Two failed listeners of etcd waited for each other](0.4-procedures-10-two-failed-listeners.md)
+- [Two misread reports of smartctl](0.4-field-11-12-smartctl-fields.md)
+- [Two servers formatted one drive, and a hung device blocked others](0.4-procedures-11-J46-formatting-locks.md)
 - [Volume records exceeded one message, so servers never started (snapshots-3, review-3, tenants-2)](0.4-snapshots-3-records-exceed-a-message.md)
+- [Waits of NBD clients that stay open (connectors-19, connectors-21, field-8, nbd-10, J52)](0.4-connectors-19-21-field-8-J52-open-waits.md)
+- [With a full record space, moving extents stay unconfirmed after a rebuild (open)](0.4-tcore-3-moving-extents-stay-unconfirmed.md)
 - [Writes that a rebuild had taken in were freed](0.4-procedures-1-2-merged-writes-are-freed.md)
 - [Writes took effect despite `ENOSPC` (drains-7, snapshots-7, J49)](0.4-drains-7-snapshots-7-refused-write-is-stored.md)
+- [Writes wait for the controllers after a cutover that replaced two members](0.4-tcore-1-pair-cutover-needs-controllers.md)
 - [Writes waited for the grace period beside a full and an offline member](0.4-write-waits-beside-full-and-offline-member.md)
+- [Wrong advice on capacity, and faults of the web page](0.4-dashboard-1-9-misleading-reports.md)
+- [`--full` of an earlier snapshot started no new chain](0.4-ttools-5-full-backup-continues-chain.md)
+- [`--lock 6M` locked for six minutes (archive-9)](0.4-archive-9-months-as-minutes.md)
+- [`NAME.fenced` did not appear for a device that could not write (connectors-10)](0.4-connectors-10-fence-file-does-not-appear.md)
+- [`disk add` used a server's former address](0.4-procedures-16-former-address.md)
+- [`fsck` counted two copies of a snapshot's block (untraced)](0.4-tclients-fsck-counts-two-copies.md)
+- [`key rotate` failed when its controller paused](0.4-key-rotation-waits-for-paused-controller.md)
+- [`key rotate` rotated three times on a slow machine](0.4-ci-hedged-key-rotation.md)
+- [`map reconcile` succeeds, but no volume opens](0.4-ttools-1-rebuilt-map-awaits-drained-servers.md)
+- [`status` did not report the loss of both disks of a short set (A28)](0.4-A28-lost-short-set-is-not-reported.md)
+- [`volume show` kept the controllers busy after its callers had gone (overload-5)](0.4-overload-5-volume-show-outlives-callers.md)
+- [accept-salvage gave up the write logs of the other members (followup-2)](0.4-followup-2-acceptance-ignores-logs-of-peers.md)
+- [qemu-img crashed on a long chain of backups (backup-9)](0.4-backup-9-long-chain.md)
 
 ## Replication and synchronization
 
