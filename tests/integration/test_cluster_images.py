@@ -128,8 +128,8 @@ def test_disk_that_missed_the_upgrade_returns_without_its_outdated_data(start_cl
     absent_server = max(cluster.list_process_names("storage"), key=lambda server: (
         get_data_directory(cluster, server) / "slot-0.img").read_bytes().count(b"ordinary "))
     start_processes_except(cluster, absent_server)
-    wait_for_disk_checks(cluster, "4 passed, 0 running, 0 failed, 1 absent")
-    assert absent_server in get_health_checks(cluster)["upgrade_disks_absent"]["message"]
+    checks = wait_for_disk_checks(cluster, "4 passed, 0 running, 0 failed, 1 absent")
+    assert absent_server in checks["upgrade_disks_absent"]["message"]
     finish_upgrade(cluster)
     # An image is a cluster after a power loss, whose replicas wait for each offline disk.
     [returned_id] = cluster.list_disk_ids(absent_server)
@@ -182,8 +182,7 @@ def test_finish_refuses_unreadable_disks_unless_forced(start_cluster):
     cluster.start_all()
     refusal = cluster.run("upgrade", "finish", expected_status=1).stderr
     assert "cannot read disk-" in refusal and "cluster-keys" in refusal
-    wait_for_disk_checks(cluster, "5 failed")
-    assert "upgrade_check_failed" in get_health_checks(cluster)
+    assert "upgrade_check_failed" in wait_for_disk_checks(cluster, "5 failed")
 
     cluster.run("upgrade", "finish", "--force")
     cluster.kill_processes("storage-0")

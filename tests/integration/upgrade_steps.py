@@ -35,9 +35,14 @@ def get_health_checks(cluster: Cluster) -> dict[str, JsonObject]:
     return {check["code"]: check for check in status["checks"]}
 
 
-def wait_for_disk_checks(cluster: Cluster, expected_text: str) -> None:
-    wait_until(lambda: expected_text in str(get_health_checks(cluster).get("upgrade_pending")),
-               f"disk checks with '{expected_text}'")
+def wait_for_disk_checks(cluster: Cluster, expected_text: str) -> dict[str, JsonObject]:
+    """Returns the checks of the status that has `expected_text`. A later status can come from a
+    controller that the servers' reports have not reached yet."""
+    def find_checks() -> dict[str, JsonObject] | None:
+        checks = get_health_checks(cluster)
+        return checks if expected_text in str(checks.get("upgrade_pending")) else None
+
+    return wait_until(find_checks, f"disk checks with '{expected_text}'")
 
 
 def start_processes_except(cluster: LocalCluster, *absent_names: str) -> None:
