@@ -142,4 +142,6 @@ probably because qemu had not opened its volume after 2 s. The script now waits 
 - `DiskClassTest.OnlyVolumeInTheTrashLeavesAClassThatIsRetired` expected a trashed extent to leave its class with two of four disks flagged. That was [a bug](bugs/0.4-tfix3-regressions-of-three-fixes.md); it now expects that only with all four.
 - `OwnershipMonitor::has_excluded_predecessor` was read by a model that did not write it. It excuses only refusals, so it hides no second writer. It is wider than the product's rule, because it does not require that the earlier connection was in fact refused.
 - `test_finish_refuses_unreadable_disks_unless_forced` failed once in CI: one status had "5 failed", and the next "5 running". Each controller gets the servers' reports separately, and `status` takes the first answer.
-  A controller that still sees running checks refuses `upgrade finish`, so the product is right. That test, and the one with an absent server, now make the same assertion on the status that they have awaited.
+  A controller that still sees running checks makes `upgrade finish` wait, so the product is right. That test, and the one with an absent server, now make the same assertion on the status that they have awaited.
+  A model that did not write the change found it slightly weaker: no second status is sampled, so a check that really went back to running would pass.
+- `test_forced_promotion_undoes_a_pull_and_failback_keeps_divergent_writes` failed once in CI, because both demotions were in one second and the copy got the documented suffix `-2`. It now compares the UUIDs instead of the names.

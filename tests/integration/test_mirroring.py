@@ -55,6 +55,11 @@ def test_secondary_follows_with_a_reader_certificate_and_inherits_retention(star
     assert "can still be written" in get_error(second, "mirror", "promote", "scans")
 
 
+def get_snapshot_uuid(cluster, name):
+    snapshots = cluster.run_json("snapshot", "list", "scans")
+    return next(snapshot["uuid"] for snapshot in snapshots if snapshot["name"] == name)
+
+
 def test_forced_promotion_undoes_a_pull_and_failback_keeps_divergent_writes(start_cluster):
     first, second = start_cluster(**SMALL_CLUSTER), start_cluster(**SMALL_CLUSTER)
     common = create_filled_volume(first, "scans", 16 * MIB)
@@ -82,7 +87,9 @@ def test_forced_promotion_undoes_a_pull_and_failback_keeps_divergent_writes(star
     wait_for_pull(first, "scans", "returning")
     latest = change_volume(second, "scans", latest, [7])
     final = second.run_json("mirror", "demote", "scans")["snapshot"]
-    assert first.run_json("mirror", "promote", "scans")["snapshot"] == final
+    copy = first.run_json("mirror", "promote", "scans")["snapshot"]
+    # The copy's name gets a suffix if both demotions were in the same second.
+    assert get_snapshot_uuid(first, copy) == get_snapshot_uuid(second, final)
     assert_contents(connect_snapshot(first, f"scans/{kept}"), diverged)
     latest = change_volume(first, "scans", latest, [9])
     assert_contents(first.connect("scans"), latest)
