@@ -145,3 +145,5 @@ probably because qemu had not opened its volume after 2 s. The script now waits 
   A controller that still sees running checks makes `upgrade finish` wait, so the product is right. That test, and the one with an absent server, now make the same assertion on the status that they have awaited.
   A model that did not write the change found it slightly weaker: no second status is sampled, so a check that really went back to running would pass.
 - `test_forced_promotion_undoes_a_pull_and_failback_keeps_divergent_writes` failed once in CI, because both demotions were in one second and the copy got the documented suffix `-2`. It now compares the UUIDs instead of the names.
+- `controller_restart_evicts_idle_polled_owner.py` went with the [fix of client-3](bugs/0.4-connectors-17-client-3-polled-owner.md). `RunningWriterTest.IdlePolledOwnerOutlastsARestartOfAllControllers` replaces it.
+- `open_bugs.txt` lost that script, and those of journal-5 and of release 0.3's tenants-5. Those two bugs are open; their scripts force no race, so they are in `open_bugs_outside_ci.txt`.
