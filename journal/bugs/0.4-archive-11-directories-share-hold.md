@@ -6,6 +6,9 @@
 
 **Cause.** A restricted certificate could use only the hold with its own name.
 
+**Failed attempt.** A hold `NAME:SUFFIX` for each directory, within the certificate's limit of two holds, was undone. Two bases used both holds, so a snapshot expired under its own backup.
+A mirror with the same certificate stopped for good, and the command of 0.4 could no longer back up.
+
 **Fix.** It can also use `LABEL@NAME`, and a backup labels its hold with the hash of its directory. No name contains `@`. A plain prefix would have let `vault` release the holds of `vault-2`.
 Against a controller of 0.4, it uses the former name. A first version also moved the former hold, but a tester found that it took a mirror's, so the operator releases it.
 

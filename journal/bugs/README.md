@@ -6,8 +6,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 ## Bugs of release 0.4
 
 - [A `client` certificate changed a snapshot through a lagging server (clients2-1, connectors-18)](0.4-clients2-1-client-changes-snapshot.md)
-- [A backup took half of its volume's limit (archive-10)](0.4-archive-10-backup-takes-limit.md)
-- [A backup took half of its volume's limit](0.4-archive-10-backup-takes-half-of-limit.md)
+- [A backup took half of its volume's limit (archive-10)](0.4-archive-10-backup-takes-half-of-limit.md)
 - [A block got `ENOSPC` just after its trim (writelog-2)](0.4-writelog-2-enospc-after-logged-trim.md)
 - [A change of class moved nothing (drains-12, drains-14)](0.4-drains-12-14-class-change-moves-nothing.md)
 - [A client leased all free space (tenants-8)](0.4-tenants-8-leases-take-all-space.md)
@@ -143,8 +142,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [Three regressions of fixes, and a gap in one (tfix3-1 to -4)](0.4-tfix3-regressions-of-three-fixes.md)
 - [Three regressions of the fixes for missed snapshots](0.4-fixes2-1-2-3-regressions-of-unknown-limits.md)
 - [Trim records that snapshots retain filled the index (snapshots-4)](0.4-snapshots-4-retained-trims-fill-index.md)
-- [Two backup directories shared one hold](0.4-archive-11-directories-share-hold.md)
-- [Two backup directories took each other's hold (archive-11)](0.4-archive-11-shared-hold.md)
+- [Two backup directories shared one hold (archive-11)](0.4-archive-11-directories-share-hold.md)
 - [Two doubtful cases were served instead of awaited (A5, J26, A6), and J13](0.4-A5-A6-old-value-instead-of-a-wait.md)
 - [Two failed listeners of etcd waited for each other](0.4-procedures-10-two-failed-listeners.md)
 - [Two misread reports of smartctl](0.4-field-11-12-smartctl-fields.md)

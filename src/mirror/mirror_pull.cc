@@ -1,6 +1,7 @@
 #include "mirror/mirror_pull.h"
 
 #include "client/snapshot_holder.h"
+#include "client/volume_handle.h"
 #include "client/volume_transfer.h"
 #include "map/snapshot_creation.h"
 #include "map/snapshots.h"
@@ -175,6 +176,8 @@ class MirrorPull {
     const VolumeRecord& copy = local_.volumes[index];
     const std::shared_ptr<Volume> source = EVAC_CO_TRY(co_await source_.get_client().open_volume(
         copy.name + '/' + snapshot.name, {.volume_uuid = snapshot.uuid}));
+    // A pull that yielded to the writer would fall behind it, and a disaster loses the lag.
+    dynamic_cast<VolumeHandle&>(*source).set_foreground();
     const ChangedRanges changes =
         reverse_changes_ ? *reverse_changes_
                          : EVAC_CO_TRY(co_await list_changed_ranges(*source, planned.base));
