@@ -147,3 +147,4 @@ probably because qemu had not opened its volume after 2 s. The script now waits 
 - `test_forced_promotion_undoes_a_pull_and_failback_keeps_divergent_writes` failed once in CI, because both demotions were in one second and the copy got the documented suffix `-2`. It now compares the UUIDs instead of the names.
 - `controller_restart_evicts_idle_polled_owner.py` went with the [fix of client-3](bugs/0.4-connectors-17-client-3-polled-owner.md). `RunningWriterTest.IdlePolledOwnerOutlastsARestartOfAllControllers` replaces it.
 - `open_bugs.txt` lost that script, and those of journal-5 and of release 0.3's tenants-5. Those two bugs are open; their scripts force no race, so they are in `open_bugs_outside_ci.txt`.
+- `test_crashed_cluster_of_0_4_opens_with_snapshots_and_unreplayed_logs` started a drain, but in five of six runs that had ended before the crash. It now pauses an open move, and also reads everything again after the drain.

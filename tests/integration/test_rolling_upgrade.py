@@ -2,8 +2,9 @@
 
 import pytest
 
-from background import drain_continuously, require_two_copies
+from background import drain_continuously, require_two_copies, set_disk_latency
 from harness.cluster import MIB
+from harness.polling import wait_until
 from harness.programs import EVAC_BINARY
 from recorded_load import record_load
 from snapshot_data import change_volume, connect_snapshot, get_error
@@ -29,6 +30,27 @@ def test_clients_see_no_error_and_two_copies_remain(start_cluster, binary):
     assert_three_copies(cluster)
 
 
+def try_writing_during_paused_move(cluster, handle, contents):
+    """Drains a member of the first extent of "scans", pauses the move, and logs writes.
+
+    Returns the id of that disk, or None if the move has completed before the pause."""
+    disk_id, *other_ids = cluster.locate_block("scans", 0)["disks"]
+    set_disk_latency(cluster, "300ms")
+    cluster.run("disk", "drain", disk_id)
+    wait_until(lambda: (location := cluster.locate_block("scans", 0))["moving"]
+               or disk_id not in location["disks"], "the move", interval=0.01)
+    cluster.run("evacuation", "pause")
+    set_disk_latency(cluster, "0ms")
+    if cluster.locate_block("scans", 0)["moving"]:
+        servers = [cluster.get_disk(other_id)["server"] for other_id in other_ids]
+        overwrite_until_logged(cluster, handle, contents, 16, servers)
+    if cluster.locate_block("scans", 0)["moving"]:
+        return disk_id
+    cluster.run("disk", "undrain", disk_id)
+    cluster.run("evacuation", "resume")
+    return None
+
+
 @pytest.mark.parametrize("options", [HARD_DISK_OPTIONS, FLASH_OPTIONS], ids=["rings", "flash"])
 def test_crashed_cluster_of_0_4_opens_with_snapshots_and_unreplayed_logs(start_cluster, options):
     with use_previous_release(FORMAT_4_BINARY):
@@ -40,10 +62,8 @@ def test_crashed_cluster_of_0_4_opens_with_snapshots_and_unreplayed_logs(start_c
         cluster.run("snapshot", "create", "scans/second")
         contents = bytearray(snapshots["second"])
         handle = cluster.connect("scans")
-        disk_ids = cluster.locate_block("scans", 0)["disks"]
-        cluster.run("disk", "drain", disk_ids[0])
-        servers = [cluster.get_disk(disk_id)["server"] for disk_id in disk_ids[1:]]
-        overwrite_until_logged(cluster, handle, contents, 16, servers)
+        disk_id = wait_until(lambda: try_writing_during_paused_move(cluster, handle, contents),
+                             "logged writes during a paused move")
         cluster.kill_processes(*cluster.list_process_names("storage"))
         cluster.kill_processes(*set(cluster.list_process_names()) - cluster.stopped_names)
     cluster.start_all()
@@ -51,8 +71,12 @@ def test_crashed_cluster_of_0_4_opens_with_snapshots_and_unreplayed_logs(start_c
     for name, expected in snapshots.items():
         assert_contents(connect_snapshot(cluster, f"scans/{name}"), expected)
     assert "is locked" in get_error(cluster, "snapshot", "delete", "scans/first")
-    cluster.wait_for_disk_state(disk_ids[0], "drained")
+    cluster.run("evacuation", "resume")
+    cluster.wait_for_disk_state(disk_id, "drained")
     assert_three_copies(cluster)
+    assert_contents(cluster.connect("scans"), contents)
+    for name, expected in snapshots.items():
+        assert_contents(connect_snapshot(cluster, f"scans/{name}"), expected)
 
 
 def test_fence_without_owner_fails_at_a_controller_of_0_4(start_cluster):
