@@ -23,6 +23,9 @@ install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME evacstore.conf)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
+install(CODE "cmake_path(APPEND CMAKE_INSTALL_PREFIX \"${CMAKE_INSTALL_DOCDIR}\"
+                         OUTPUT_VARIABLE documentation_directory)")
+install(SCRIPT cmake/unlink_source_files.cmake)
 install(DIRECTORY packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/evacstore OPTIONAL)
 
 set(CPACK_GENERATOR DEB)

@@ -2,6 +2,7 @@
 
 import os
 import shlex
+import sys
 
 import pytest
 
@@ -46,6 +47,12 @@ def test_installed_demo_drains_a_disk(package_root, base_port, tmp_path):
     result = run_program(package_root / "usr/bin/evac-demo", environment=environment, timeout=600)
     assert "No block was lost" in result.stdout
     assert list(tmp_path.iterdir()) == []
+
+
+def test_links_of_the_installed_manual_resolve(package_root):
+    directory = package_root / "usr/share/doc/evacstore"
+    run_program(sys.executable, REPOSITORY_ROOT / "tools/check_links.py", *directory.rglob("*.md"))
+    assert "Contributing (`CONTRIBUTING.md` in the" in (directory / "README.md").read_text()
 
 
 def test_c_program_builds_against_the_cmake_package(package_root, module_cluster, tmp_path):
