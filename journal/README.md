@@ -165,6 +165,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 - [20, 100 and 600 servers on separate machines](large-cluster.md)
 - [Fault tests on separate machines](fault-testing.md)
 - [Integration of the new protocol](integration-of-the-new-protocol.md)
+- [Snapshots, imports, limits and disk classes in release 0.4](volume-figures-of-0.4.md)
 - [What the fixes of 0.3 cost](cost-of-the-fixes.md)
 - [Benchmark runs of version 0.1.2](runs-of-0.1.2.md)
 - [Small measurements of releases 0.1 and 0.2](small-measurements-of-0.1-and-0.2.md)
