@@ -7,7 +7,7 @@ from harness.cluster import BLOCK_SIZE, MIB, Cluster
 from harness.polling import wait_until
 from http_interface import HttpInterface
 from rpc_connection import create_tls_context
-from volume_data import create_filled_volume
+from volume_data import create_filled_volume, wait_for_all_controllers
 
 SMALL_CLUSTER = {"servers": 3, "disks_per_server": 1, "racks": 3, "gateways": 1}
 
@@ -102,8 +102,14 @@ def test_each_volume_has_its_own_traffic_and_space(start_cluster):
         'evac_volume_used_bytes{volume="quiet"}': 0,
         "evac_volumes": 2,
     }
+
+    def has_reported_writes(client):
+        [volume] = client.run_json("volume", "stats", "busy")
+        return volume["used_bytes"] == 4 * MIB and volume["write"]["p99_seconds"] > 0
+
     interface = HttpInterface(cluster)
     wait_until(lambda: expected_metrics.items() <= interface.get_metrics().items(), "the totals")
+    wait_for_all_controllers(cluster, has_reported_writes, "the writes to 'busy'")
     busy, quiet = cluster.run_json("volume", "stats")
     assert (busy["name"], busy["used_bytes"], quiet["size_bytes"]) == ("busy", 4 * MIB, 8 * MIB)
     assert busy["write"]["p99_seconds"] > 0 and busy["write"]["bytes_per_second"] > 0

@@ -2,8 +2,10 @@
 
 from data_directories import find_stored_copies
 from harness.cluster import MIB
-from harness.polling import wait_until
-from volume_data import assert_contents, assert_three_copies, create_filled_volume, wait_for_repair
+from volume_data import (
+    assert_contents, assert_three_copies, create_filled_volume, wait_for_all_controllers,
+    wait_for_repair,
+)
 
 
 def test_bad_sector_is_counted_once_and_rewritten_from_a_peer(start_cluster):
@@ -18,6 +20,7 @@ def test_bad_sector_is_counted_once_and_rewritten_from_a_peer(start_cluster):
     wait_for_repair(cluster, disk_id)
     assert_contents(cluster.connect("volume"), contents)
     assert_three_copies(cluster)
-    wait_until(lambda: cluster.get_disk(disk_id)["read_errors"] > 0, "a reported read error")
+    wait_for_all_controllers(
+        cluster, lambda client: client.get_disk(disk_id)["read_errors"] > 0, "a read error")
     disk = cluster.get_disk(disk_id)
     assert (disk["state"], disk["read_errors"]) == ("active", 1)

@@ -9,7 +9,10 @@ from background import require_two_copies
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from recorded_load import record_load
-from volume_data import assert_contents, assert_intact_copies, assert_three_copies, get_used_bytes
+from volume_data import (
+    assert_contents, assert_intact_copies, assert_three_copies, get_used_bytes,
+    wait_for_all_controllers,
+)
 
 
 def fill_until_error(cluster, name):
@@ -120,7 +123,8 @@ def test_write_is_not_acknowledged_with_two_servers(start_cluster):
     with pytest.raises(nbd.Error):
         handle.pwrite(os.urandom(BLOCK_SIZE), 0)
     assert_contents(handle, contents[BLOCK_SIZE:], BLOCK_SIZE)
-    wait_until(lambda: cluster.get_status()["min_copies"] == 2, "min_copies=2")
+    wait_for_all_controllers(
+        cluster, lambda client: client.get_status()["min_copies"] == 2, "min_copies=2")
     assert cluster.get_status()["health"] != "ok"
     copy_id = (set(failed_ids) & set(cluster.locate_block("volume", 0)["disks"])).pop()
     cluster.run("disk", "remove", copy_id, expected_status=1)

@@ -9,8 +9,9 @@ import pytest
 
 from data_directories import damage_stored_copy, find_stored_copies
 from harness.cluster import BLOCK_SIZE, MIB
-from harness.polling import wait_until
-from volume_data import assert_contents, assert_three_copies, create_filled_volume
+from volume_data import (
+    assert_contents, assert_three_copies, create_filled_volume, wait_for_all_controllers,
+)
 
 PAGE_SIZE = 4096
 JOURNAL_OFFSET = 2 * PAGE_SIZE
@@ -72,15 +73,16 @@ def test_blocks_are_salvaged_when_journals_are_destroyed(start_cluster):
         for disk in disks:
             cluster.start_process(disk["server"])
 
-    def count_salvaged_disks():
-        return [check["code"] for check in cluster.get_status()["checks"]].count("salvaged_disk")
+    def count_salvaged_disks(client):
+        return [check["code"] for check in client.get_status()["checks"]].count("salvaged_disk")
 
     restart_without_journals(disks[:2])
     assert_contents(handle, contents)
     assert_three_copies(cluster)
 
     restart_without_journals(disks)
-    wait_until(lambda: count_salvaged_disks() == 3, "three salvaged disks")
+    wait_for_all_controllers(
+        cluster, lambda client: count_salvaged_disks(client) == 3, "three salvaged disks")
     assert cluster.get_status()["health"] == "critical"
     report = cluster.run_json("fsck", expected_status=1)
     assert report["min_copies"] == 0 and "accept-salvage" in report["errors"][0]

@@ -13,7 +13,8 @@ from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from recorded_load import record_load, record_load_during_drains
 from volume_data import (
-    assert_contents, assert_three_copies, create_filled_volume, get_used_bytes, wait_for_repair,
+    assert_contents, assert_three_copies, create_filled_volume, get_used_bytes,
+    wait_for_all_controllers, wait_for_repair,
 )
 
 
@@ -53,7 +54,8 @@ def test_move_survives_death_of_disk(start_cluster, failed_role):
     # With four disks, the target is the one disk that holds no copy.
     cluster = start_cluster(servers=4, racks=4, disks_per_server=1, extent_size="4MiB")
     with record_load(cluster, volume_size=4 * MIB) as load, require_two_copies(cluster):
-        wait_until(lambda: get_used_bytes(cluster) >= 24 * MIB, "used_bytes of 3 copies")
+        wait_for_all_controllers(
+            cluster, lambda client: get_used_bytes(client) >= 24 * MIB, "used_bytes of 3 copies")
         used_before = get_used_bytes(cluster)
         replica_ids = cluster.locate_block("ordinary", 0)["disks"]
         (target_id,) = set(cluster.list_disk_ids()) - set(replica_ids)

@@ -10,7 +10,10 @@ from background import move_block, require_two_copies, set_disk_latency, wait_fo
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import DEFAULT_TIMEOUT, wait_until
 from recorded_load import RecordedVolume, record_load
-from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
+from volume_data import (
+    assert_contents, assert_three_copies, create_filled_volume, get_used_bytes,
+    wait_for_all_controllers,
+)
 
 # A disk with failing telemetry must start to drain within this many seconds.
 FLAG_TIMEOUT = 10
@@ -125,7 +128,8 @@ def test_draining_disk_dies_halfway(cluster):
 def test_drain_cancelled_20_times_leaks_no_space(cluster):
     volume_size = 12 * MIB
     with record_load(cluster, volume_size) as load, require_two_copies(cluster):
-        wait_until(lambda: get_used_bytes(cluster) >= 6 * volume_size, "used_bytes of 3 copies")
+        wait_for_all_controllers(cluster, lambda client: get_used_bytes(client) >= 6 * volume_size,
+                                 "used_bytes of 3 copies")
         used_before = get_used_bytes(cluster)
         set_disk_latency(cluster, "50ms")
         for _ in range(20):

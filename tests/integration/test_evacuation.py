@@ -6,7 +6,10 @@ from background import require_two_copies
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from recorded_load import record_load
-from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
+from volume_data import (
+    assert_contents, assert_three_copies, create_filled_volume, get_used_bytes,
+    wait_for_all_controllers,
+)
 
 # Longer than the time for which the fleet must be idle before rebalancing starts.
 IDLE_SECONDS = 17
@@ -57,7 +60,8 @@ def test_blocked_drain_matches_the_plan_and_resumes_with_the_stated_capacity(sta
 
     cluster.run("disk", "drain", flagged["id"])
     expected = {"moves_active": 0, "extents_blocked": plan["extents_blocked"]}
-    wait_until(lambda: expected.items() <= cluster.get_status().items(), f"{expected=}")
+    wait_for_all_controllers(
+        cluster, lambda client: expected.items() <= client.get_status().items(), f"{expected=}")
     status = cluster.get_status()
     assert status["blocked_bytes"] == plan["shortfall_bytes"] > 64 * MIB
     assert "room" in status["blocked_reason"]

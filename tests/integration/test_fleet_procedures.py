@@ -138,11 +138,18 @@ def test_maintenance_keeps_a_majority_of_etcd(fleet):
     processes = fleet.run_json("maintenance", "check", "--server", "server-1")["processes"]
     assert [process.split(" at ")[0] for process in processes] == ["etcd member", "controller"]
     fleet.stop_roles("server-2", "etcd")
+
+    def has_only_etcd_hazard(target):
+        """A late heartbeat adds a hazard for a moment, but must never remove this one."""
+        hazards = list_hazards(fleet, *target)
+        assert any("etcd members would remain" in hazard for hazard in hazards), hazards
+        return len(hazards) == 1 and hazards[0].startswith("1 etcd") and hazards[0]
+
     for target in (["--server", "server-1"], ["--rack", "rack-1"], ["--host", "127.0.0.11"]):
-        (hazard,) = list_hazards(fleet, *target)
-        assert "1 etcd members would remain" in hazard and get_host("server-2") in hazard
-    assert list_hazards(fleet, "--server", "server-2") == []
-    assert list_hazards(fleet, "--server", "server-4") == []
+        hazard = wait_until(lambda: has_only_etcd_hazard(target), f"one hazard for {target=}")
+        assert get_host("server-2") in hazard
+    for server in ("server-2", "server-4"):
+        wait_until(lambda: not list_hazards(fleet, "--server", server), f"a safe stop of {server}")
     fleet.stop_roles("server-1", "controller")
     fleet.stop_roles("server-3", "controller")
     assert any("0 controllers" in hazard for hazard in list_hazards(fleet, "--server", "server-2"))

@@ -9,11 +9,13 @@ import nbd
 import pytest
 
 from background import repeat_in_background
-from harness.cluster import BLOCK_SIZE, MIB
+from harness.cluster import BLOCK_SIZE, MIB, Cluster
 from harness.polling import wait_until
 from http_interface import HttpInterface
 from rpc_connection import create_tls_context, split_address
-from volume_data import assert_contents, create_filled_volume, write_contents
+from volume_data import (
+    assert_contents, create_filled_volume, wait_for_all_controllers, write_contents,
+)
 
 SMALL_CLUSTER = {"servers": 3, "disks_per_server": 1, "racks": 3}
 
@@ -62,7 +64,8 @@ def test_controller_that_a_server_does_not_list_is_named(start_cluster):
 def test_dead_processes_are_named_until_they_return_or_are_forgotten(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     assert cluster.get_status()["checks"] == []
-    wait_until(lambda: len(cluster.run_json("process", "list")) == 8, "a list of 8 processes")
+    wait_for_all_controllers(cluster, lambda client: len(client.run_json("process", "list")) == 8,
+                             "a list of 8 processes")
     assert "stop it first" in cluster.run(
         "process", "forget", "gateway-1", expected_status=1).stderr
 
@@ -211,6 +214,8 @@ def test_waiting_requests_count_in_the_p99_and_become_a_check(start_cluster):
     checks = wait_for_problems(cluster, missing_copies="critical", awaited_disks="critical",
                                stalled_clients="degraded")
     assert re.match("1 requests .* the volumes stalled$", checks["stalled_clients"]["message"])
+    wait_for_all_controllers(
+        cluster, lambda client: "stalled_clients" in get_checks(client), "stalled_clients")
     status = cluster.get_status()
     assert status["read_p99_seconds"] >= 10 and status["waiting_request_count"] == 1
     stalled, idle = cluster.run_json("volume", "stats")
@@ -220,7 +225,7 @@ def test_waiting_requests_count_in_the_p99_and_become_a_check(start_cluster):
     cluster.resume_processes("storage-0", "storage-1")
     while not handle.aio_command_completed(cookie):
         handle.poll(-1)
-    cluster.wait_until_healthy()
+    wait_for_all_controllers(cluster, Cluster.find_healthy_status, "health=ok")
     assert cluster.get_status()["waiting_request_count"] == 0
 
 
@@ -252,7 +257,8 @@ def test_absent_hardware_is_named_after_its_repair(cluster):
     cluster.wait_for_disk_state(failed_id, "failed")
     cluster.wait_until_healthy()
     cluster.kill_processes("storage-1")
-    wait_until(lambda: "offline_servers" in get_checks(cluster), "the check offline_servers")
+    wait_for_all_controllers(
+        cluster, lambda client: "offline_servers" in get_checks(client), "offline_servers")
     cluster.wait_until_healthy()
     checks = get_checks(cluster)
     assert checks["offline_servers"]["message"].endswith(": storage-1")

@@ -5,7 +5,9 @@ import os
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from recorded_load import record_load
-from volume_data import assert_contents, assert_three_copies, create_filled_volume
+from volume_data import (
+    assert_contents, assert_three_copies, create_filled_volume, wait_for_all_controllers,
+)
 
 LAYOUT = {"servers": 5, "racks": 5, "disks_per_server": 5, "threads": 1, "disk_size": "64MiB",
           "extent_size": "1MiB", "grace_period": "10m"}
@@ -30,7 +32,8 @@ def test_hung_disks_are_drained_and_repaired_under_load(start_cluster):
         first_id = cluster.locate_block("ordinary", 0)["disks"][0]
         cluster.run("sim", "hang", first_id)
         load.ordinary.write_all_blocks()
-        wait_until(lambda: "stalled_disks" in list_check_codes(cluster), "the check stalled_disks")
+        wait_for_all_controllers(
+            cluster, lambda client: "stalled_disks" in list_check_codes(client), "stalled_disks")
         assert cluster.get_disk(first_id)["stalled"]
         assert cluster.get_status()["min_copies"] <= 2
         cluster.run("disk", "drain", first_id, "--wait")

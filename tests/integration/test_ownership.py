@@ -11,6 +11,7 @@ import pytest
 from harness.cluster import BLOCK_SIZE
 from harness.polling import wait_until
 from rpc_connection import split_address
+from volume_data import wait_for_all_controllers
 
 HOST_A, HOST_B = "127.0.0.2", "127.0.0.3"
 WRITE, DISCONNECT = 1, 2
@@ -64,7 +65,10 @@ def test_second_host_writes_only_after_clean_close(module_cluster):
     owner, other = (connect_from(cluster, host, "handover") for host in (HOST_A, HOST_B))
     write_block(owner, b"A")
     assert_write_refused(other)
-    wait_until(lambda: len(cluster.run_json("volume", "show", "handover")["connections"]) == 2)
+    wait_for_all_controllers(
+        cluster,
+        lambda client: len(client.run_json("volume", "show", "handover")["connections"]) == 2,
+        "two connections")
     shown = cluster.run_json("volume", "show", "handover")
     assert (shown["owner"], shown["used_bytes"]) == (HOST_A, BLOCK_SIZE)
     assert [connection["client"] for connection in shown["connections"]] == [HOST_A, HOST_B]

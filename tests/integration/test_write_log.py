@@ -11,7 +11,9 @@ from data_directories import empty_data_directory
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from recorded_load import record_load
-from volume_data import assert_contents, assert_three_copies, create_filled_volume
+from volume_data import (
+    assert_contents, assert_three_copies, create_filled_volume, wait_for_all_controllers,
+)
 from write_logs import (
     CLIENT_RATE, FLASH_OPTIONS, HARD_DISK_OPTIONS, get_flash_device, list_check_codes,
     list_flash_devices, list_servers_with_lost_log, overwrite_until_logged, sum_disk_field,
@@ -231,8 +233,9 @@ def test_late_flash_devices_are_replayed_without_a_restart(start_cluster):
     with ThreadPoolExecutor(len(servers)) as executor:
         list(executor.map(cluster.start_process, servers))
     wait_until(lambda: list_servers_with_lost_log(cluster) == servers, "three lost logs")
-    wait_until(lambda: list_check_codes(cluster).count("missing_write_log") == len(servers),
-               "the check missing_write_log for each server")
+    wait_for_all_controllers(
+        cluster, lambda client: list_check_codes(client).count("missing_write_log") == len(servers),
+        "the check missing_write_log for each server")
     messages = [check["message"] for check in cluster.get_status()["checks"]]
     for device in devices:
         assert any(f"{device['server']} have not replayed the write log on {device['id']}:" in text

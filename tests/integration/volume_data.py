@@ -3,6 +3,8 @@
 import os
 import tempfile
 import tomllib
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -55,6 +57,21 @@ def pin_running_controllers(cluster: LocalCluster, directory: Path) -> list[Clus
     return clients
 
 
+def wait_for_all_controllers(
+    cluster: LocalCluster, condition: Callable[[Cluster], object], description: str
+) -> None:
+    """Waits until `condition` holds for a client of each running controller.
+
+    A command asks a random controller, and each one receives the reports of the other processes
+    separately. After `wait_until`, the next command can therefore see an earlier state.
+    """
+    with tempfile.TemporaryDirectory() as directory:
+        clients = pin_running_controllers(cluster, Path(directory))
+        assert clients, "no controller is running"
+        for client in clients:
+            wait_until(partial(condition, client), f"{description}, with {client.path.name}")
+
+
 def assert_three_copies(cluster: LocalCluster) -> None:
     """Waits for health=ok, at which point fsck must find three intact copies of every block.
 
@@ -92,5 +109,5 @@ def wait_for_repair(cluster: LocalCluster, *damaged_ids: str) -> None:
     wait_until(is_clean, "fsck without errors", interval=1)
 
 
-def get_used_bytes(cluster: LocalCluster) -> int:
+def get_used_bytes(cluster: Cluster) -> int:
     return sum(disk["used_bytes"] for disk in cluster.list_disks() if disk["state"] != "failed")

@@ -3,7 +3,7 @@
 import os
 from typing import Any
 
-from harness.cluster import BLOCK_SIZE, JsonObject
+from harness.cluster import BLOCK_SIZE, Cluster, JsonObject
 from harness.local_cluster import LocalCluster
 from harness.polling import wait_until
 
@@ -72,5 +72,5 @@ def list_servers_with_lost_log(cluster: LocalCluster) -> list[str]:
             if "a ring of the write log is lost" in text]
 
 
-def list_check_codes(cluster: LocalCluster) -> list[str]:
+def list_check_codes(cluster: Cluster) -> list[str]:
     return [check["code"] for check in cluster.get_status()["checks"]]
