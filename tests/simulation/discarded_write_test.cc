@@ -1,5 +1,6 @@
 // A synchronization changes no decision of a takeover, even after several faults.
 
+#include "map/incarnation.h"
 #include "protocol/recovery_messages.h"
 #include "simulation/scripted_takeover.h"
 #include "support/journal_damage.h"
@@ -257,6 +258,10 @@ class RejoinBeforeUpgradeTest
     get_holder().start_process();
     co_await sleep_for(kStartTime);
     const Connection owner = EVAC_CO_TRY(co_await discard_write_and_rejoin(gateway));
+    // A map of those formats has no incarnations, which would reveal the image by themselves.
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(
+        co_await store->commit({.changes = {{fmt::format("{}00000000", kIncarnationPrefix)}}}));
     database.set_entry_format(kMapFormatVersion);
     co_await restart_with_image(image, StopKind::power_loss);
     co_await expect_reads(owner, kAcknowledgedValue);

@@ -51,6 +51,20 @@ TEST(LinearizabilityTest, RejectsOlderReadAfterNewerRead) {
   EXPECT_FALSE(is_linearizable({make_write(1, 1, 9), make_read(1, 2, 3), make_read(0, 4, 5)}));
 }
 
+TEST(LinearizabilityTest, AcceptedLossUndoesOnlyAnUnsuccessfulWrite) {
+  const auto check_loss = [](Operation second_write, WriteId last_id, int loss_time) {
+    return check_linearizability(
+               {make_write(1, 1, 2), second_write, make_read(2, 5, 6), make_read(last_id, 8, 9)},
+               Duration(loss_time))
+        .has_value();
+  };
+  EXPECT_TRUE(check_loss(make_failed_write(2, 3, 4), 1, 7));
+  EXPECT_FALSE(check_loss(make_failed_write(2, 3, 4), 0, 7));
+  EXPECT_FALSE(check_loss(make_write(2, 3, 4), 1, 7));
+  EXPECT_FALSE(check_loss(make_failed_write(2, 3, 4), 1, 4));
+  EXPECT_FALSE(check_loss(make_failed_write(2, 3, 4), 1, 10));
+}
+
 TEST(LinearizabilityTest, RejectsValueThatWasNotYetWritten) {
   EXPECT_FALSE(is_linearizable({make_read(1, 1, 2), make_write(1, 3, 4)}));
   EXPECT_FALSE(is_linearizable({make_read(7, 1, 2)}));

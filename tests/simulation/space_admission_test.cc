@@ -36,8 +36,9 @@ class SpaceAdmissionTest : public ScriptedExtentTest {
   }
 
   /// Returns how many blocks precede the first one that gets ErrorCode::no_space.
-  static Task<Result<uint64_t>> write_blocks(Volume& volume, uint64_t block_count) {
-    const Buffer data = make_block(1);
+  static Task<Result<uint64_t>> write_blocks(Volume& volume, uint64_t block_count,
+                                             uint8_t value = 1) {
+    const Buffer data = make_block(value);
     for (uint64_t index = 0; index < block_count; ++index) {
       const Result<void> result = co_await volume.write(index * kBlockSize, data);
       if (!result && result.error().code == ErrorCode::no_space) co_return index;
@@ -67,9 +68,9 @@ class SpaceAdmissionTest : public ScriptedExtentTest {
   }
 
   /// Gives the server of `neighbor` a further disk.
-  Task<Result<void>> add_disk(VolumeClient& client, DiskId neighbor) {
+  Task<Result<void>> add_disk(VolumeClient& client, DiskId neighbor, uint64_t size = 64 * kMiB) {
     RpcClient& server = client.get_connections().get_client(map.find_disk(neighbor)->address);
-    EVAC_CO_TRY(co_await server.call(AddDiskRequest{"added", 64 * kMiB}));
+    EVAC_CO_TRY(co_await server.call(AddDiskRequest{"added", size}));
     co_await sleep_for(kStartTime);
     co_return {};
   }
@@ -113,6 +114,29 @@ TEST_F(RetainedVersionTest, RefusedWriteStartsNoMoveToADiskThatIsTooSmallForThem
     for (const DiskId disk : entry.current) EVAC_CO_TRY(co_await add_disk(client, disk));
     EXPECT_EQ(EVAC_CO_TRY(co_await write_blocks(*volume, 1)), 0);
     EXPECT_EQ(map.find_entry(extent)->epoch, entry.epoch);
+    co_return {};
+  });
+}
+
+TEST_F(RetainedVersionTest, SmallDisksRefuseOverwritesOnlyWhenFullAndUntilLargerOnesAreAdded) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    constexpr uint64_t kVolumeBlockCount = uint64_t{5} * kBlockCount;
+    const auto volume = EVAC_CO_TRY(co_await open_new_volume(client, "volume", kVolumeBlockCount));
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_blocks(*volume, kVolumeBlockCount)), kVolumeBlockCount);
+    EVAC_CO_TRY(co_await take_snapshot(client, "volume"));
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_blocks(*volume, kVolumeBlockCount, 2)),
+              kFittingBlockCount - kVolumeBlockCount);
+    for (const DiskId disk : entry.current)
+      EVAC_CO_TRY(co_await add_disk(client, disk, 256 * kMiB));
+    EXPECT_EQ(EVAC_CO_TRY(co_await write_blocks(*volume, kVolumeBlockCount, 3)), kVolumeBlockCount);
+    for (const auto& [path, value] : {std::pair{"volume/s1", 1}, {"volume", 3}}) {
+      const auto reader = EVAC_CO_TRY(co_await client.open_volume(path, {.is_read_only = true}));
+      const Buffer expected = make_block(value);
+      for (uint64_t index = 0; index < kVolumeBlockCount; ++index) {
+        const auto chunks = EVAC_CO_TRY(co_await reader->read(index * kBlockSize, kBlockSize));
+        EXPECT_TRUE(std::ranges::equal(chunks.at(0).get_span(), expected.get_span())) << index;
+      }
+    }
     co_return {};
   });
 }

@@ -111,7 +111,8 @@ bool CopyMonitor::is_fully_replicated() {
   return true;
 }
 
-bool CopyMonitor::has_surviving_versions(ExtentId extent) const {
+std::vector<BlockAddress> CopyMonitor::list_diverged_blocks(ExtentId extent) const {
+  std::vector<BlockAddress> addresses;
   for (const auto& [address, block] : blocks_) {
     if (address.extent != extent) continue;
     Version lost_version;
@@ -121,9 +122,9 @@ bool CopyMonitor::has_surviving_versions(ExtentId extent) const {
       Version& version = disk.is_lost ? lost_version : surviving_version;
       version = std::max(version, get_durable_version(disk, address));
     }
-    if (lost_version != surviving_version) return false;
+    if (lost_version != surviving_version) addresses.push_back(address);
   }
-  return true;
+  return addresses;
 }
 
 void CopyMonitor::clear_exemptions() {

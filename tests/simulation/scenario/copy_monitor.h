@@ -56,8 +56,9 @@ class CopyMonitor : public StoreObserver {
   void record_data_loss(Uuid disk);
   /// True if every block has three copies without the exemptions.
   bool is_fully_replicated();
-  /// True if the remaining members of `extent` have the same highest versions as the lost ones.
-  bool has_surviving_versions(ExtentId extent) const;
+  /// Returns the blocks of `extent` whose highest version differs between its remaining members
+  /// and its lost ones.
+  std::vector<BlockAddress> list_diverged_blocks(ExtentId extent) const;
   void clear_exemptions();
   void force_reclamation(bool is_forced) { is_reclamation_forced_ = is_forced; }
   size_t get_floor_count() const { return floors_.size(); }

@@ -74,6 +74,11 @@ Task<void> wait_for_next_fault(Testbed& testbed) {
 Task<void> inject_random_faults(Testbed& testbed, ControllerClient& controllers) {
   testbed.fabric.set_conditions(testbed.plan.network);
   testbed.database.set_conditions(testbed.plan.map);
+  if (testbed.plan.network.spike_probability > 0 || testbed.plan.map.fault_probability > 0 ||
+      testbed.plan.map.watch_lag_probability > 0) {
+    testbed.workload.get_outage_log().record_host_fault(MapDatabase::kHost,
+                                                        testbed.plan.fault_phase);
+  }
   const ScopeExit restore_conditions([&] {
     testbed.fabric.set_conditions({.maximum_latency = testbed.plan.network.maximum_latency});
     testbed.database.set_conditions({});

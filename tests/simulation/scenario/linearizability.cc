@@ -187,4 +187,12 @@ Result<void> check_linearizability(std::vector<Operation> operations) {
                     format_operation(*first_violation));
 }
 
+Result<void> check_linearizability(std::vector<Operation> operations, Duration loss_time) {
+  EVAC_TRY(check_linearizability(truncate_history(operations, loss_time)));
+  std::erase_if(operations, [&](const Operation& operation) {
+    return !operation.is_write && operation.end <= loss_time;
+  });
+  return check_linearizability(std::move(operations));
+}
+
 }  // namespace evac::simulation

@@ -30,4 +30,8 @@ std::string format_operation(const Operation& operation);
 /// end.
 Result<void> check_linearizability(std::vector<Operation> operations);
 
+/// The same for a block whose short set was given up at `loss_time`. Every acknowledged write
+/// stays, but the reads before that time no longer decide whether an unsuccessful one took effect.
+Result<void> check_linearizability(std::vector<Operation> operations, Duration loss_time);
+
 }  // namespace evac::simulation

@@ -38,7 +38,8 @@ Task<Result<void>> OperatorActions::fill_disks(Network& network) {
   VolumeClient client(network, {.controllers = testbed_.cluster.get_controller_addresses()});
   const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await client.open_volume(request.name));
   const Result<void> result = co_await volume->write(0, Buffer::allocate_zeroed(size));
-  co_return !result && result.error().code == ErrorCode::no_space ? Result<void>() : result;
+  if (result || result.error().code == ErrorCode::no_space) co_return {};
+  co_return is_space_error(result.error()) ? Result<void>() : result;
 }
 
 Task<void> OperatorActions::run_random_actions() {

@@ -66,6 +66,10 @@ class OwnershipMonitor {
                              size_t first_state_index, Generation generation);
   /// `volume fence` has succeeded for the connections of `generation`.
   void record_fence(VolumeId volume, Generation generation);
+  /// The next read of `address` can differ from the earlier ones.
+  void forget_operations(BlockAddress address) {
+    for (Cache& cache : caches_) cache.operations.erase(address);
+  }
 
   /// `operation` has just succeeded. `history` has all operations on its block.
   void check_operation(Connection& connection, BlockAddress address, const Operation& operation,

@@ -16,7 +16,7 @@ Task<void> ProcessFaults::pause_machine() {
   testbed_.workload.record_fault(machine.get_host());
   machine.pause_process();
   const ScopeExit resume([&] { machine.resume_process(); });
-  co_await sleep_for_fault();
+  co_await sleep_for_outage(machine);
 }
 
 Task<void> ProcessFaults::isolate_machine() {
@@ -58,6 +58,7 @@ Task<void> ProcessFaults::reset_connections() {
   const std::string& host = draw_machine().get_host();
   log_message(LogLevel::debug, "fault: resetting connections of host={}", host);
   testbed_.workload.record_fault(host);
+  testbed_.workload.get_outage_log().record_host_fault(host, 0s);
   testbed_.fabric.reset_connections(host, 0.5);
   co_return;
 }
@@ -152,7 +153,13 @@ Task<void> ProcessFaults::hold_stopped(Machine& machine, StopKind kind) {
               kind == StopKind::power_loss);
   machine.stop_process(kind);
   const ScopeExit start([&] { machine.start_process(); });
-  co_await sleep_for_fault();
+  co_await sleep_for_outage(machine);
+}
+
+WaitAwaiter ProcessFaults::sleep_for_outage(const Machine& machine) {
+  const Duration duration = draw_fault_duration();
+  testbed_.workload.get_outage_log().record_host_fault(machine.get_host(), duration);
+  return sleep_for(duration);
 }
 
 Machine& ProcessFaults::draw_machine() {
@@ -197,6 +204,11 @@ Task<void> ProcessFaults::block_links(HostList sources, HostList destinations, D
     }
   };
   change_links(&NetworkFabric::block_link);
+  for (const std::string& source : sources) {
+    for (const std::string& destination : destinations) {
+      testbed_.workload.get_outage_log().record_link_fault(source, destination, duration);
+    }
+  }
   const ScopeExit heal([&] { change_links(&NetworkFabric::unblock_link); });
   co_await sleep_for(duration);
 }

@@ -39,6 +39,7 @@ class ProcessFaults {
 
   Duration draw_fault_duration();
   Task<void> hold_stopped(Machine& machine, StopKind kind);
+  WaitAwaiter sleep_for_outage(const Machine& machine);
   Machine& draw_machine();
   std::vector<Machine*> list_machines();
   HostList list_hosts();

@@ -62,8 +62,11 @@ Task<void> resolve_lost_short_sets(Testbed& testbed, ControllerClient& controlle
     testbed.simulator.report_failure("health is not critical although a short set is lost");
   }
   const ExtentId extent = extents.front();
-  // An accepted loss marks the volume's snapshots as damaged.
-  if (testbed.plan.maximum_snapshot_count == 0 && testbed.monitor.has_surviving_versions(extent)) {
+  if (testbed.simulator.get_random().draw_bool(0.75)) {
+    testbed.snapshots.permit_loss(extent);
+    for (const BlockAddress address : testbed.monitor.list_diverged_blocks(extent)) {
+      testbed.workload.permit_loss(address);
+    }
     log_message(LogLevel::debug, "operator: accepting the loss of extent={}", extent);
     std::ignore = co_await controllers.call(AcceptLossRequest{extent.volume, {extent.index}},
                                             kAcceptanceTimeout);

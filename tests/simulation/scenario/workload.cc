@@ -188,7 +188,7 @@ void Workload::check_error(Session& session, const Request& request, const Error
   const bool has_refusal = error.code == ErrorCode::fenced || is_interrupted;
   session.is_writer_refused |= has_refusal && session.connection.first_write_end != Duration::max();
   const bool is_reader =
-      session.is_opened_during_faults && error.message.contains("opened without a controller");
+      session.can_lack_controllers && error.message.contains("opened without a controller");
   const bool is_fenced = has_refusal && request.is_write &&
                          (is_reader || ownership_.can_be_refused(session.connection));
   const bool is_disconnected = request.is_write && !session.handle->get_connection_status();
@@ -197,8 +197,7 @@ void Workload::check_error(Session& session, const Request& request, const Error
         fmt::format("connection={} was ended without a later activation: {}",
                     session.connection.number, error.message));
   }
-  const bool lacks_space = request.is_write && error.message.contains("the disk is full") &&
-                           (error.code == ErrorCode::io_error || error.code == ErrorCode::no_space);
+  const bool lacks_space = request.is_write && is_space_error(error);
   const bool is_unavailable = is_transient(error.code) || lacks_space;
   session.is_fenced |= is_fenced;
   if (is_fenced || is_disconnected || volume.is_deleted || (is_unavailable && !is_success_required))
@@ -315,7 +314,10 @@ Result<void> Workload::check_histories(ExtraReads extra_reads) const {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
       std::vector<Operation>& operations = extra_reads[{volume.record.id, block}];
       operations.insert(operations.begin(), history.begin(), history.end());
-      Result<void> result = check_linearizability(std::move(operations));
+      const auto loss = loss_times_.find(get_address(volume, block));
+      Result<void> result = loss == loss_times_.end()
+                                ? check_linearizability(std::move(operations))
+                                : check_linearizability(std::move(operations), loss->second);
       if (result && volume.record.is_shared) {
         result = monitor_.check_write_order(get_address(volume, block), history);
       }

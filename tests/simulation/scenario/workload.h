@@ -4,11 +4,19 @@
 #include "protocol/ownership_messages.h"
 #include "simulation/scenario/copy_monitor.h"
 #include "simulation/scenario/linearizability.h"
+#include "simulation/scenario/outage_log.h"
 #include "simulation/scenario/ownership_monitor.h"
 #include "simulation/scenario/saturation_monitor.h"
 #include "simulation/scenario/scenario_plan.h"
 
 namespace evac::simulation {
+
+/// True for the errors of a write to a full disk. That of a write that can take effect is
+/// ErrorCode::io_error.
+inline bool is_space_error(const Error& error) {
+  return error.message.contains("the disk is full") &&
+         (error.code == ErrorCode::io_error || error.code == ErrorCode::no_space);
+}
 
 /// A virtual machine, whose token is in its export name. It outlives the clients that serve it.
 struct Guest {
@@ -78,6 +86,12 @@ class Workload {
     report_recovery_time_ =
         simulator_.get_elapsed() + plan_.maximum_fault_duration + 2 * kReportLifetime;
   }
+  /// The operator is about to give up the short set that holds the latest version of `address`.
+  void permit_loss(BlockAddress address) {
+    loss_times_[address] = simulator_.get_elapsed();
+    ownership_.forget_operations(address);
+  }
+  OutageLog& get_outage_log() { return outages_; }
   BlockAddress get_address(const TestVolume& volume, size_t block) const;
   /// `extra_reads` must be linearizable together with the requests.
   Result<void> check_histories(ExtraReads extra_reads) const;
@@ -130,6 +144,8 @@ class Workload {
   std::vector<std::string> controllers_;
   std::deque<TestVolume> volumes_;
   OwnershipMonitor ownership_{simulator_, map_};
+  OutageLog outages_{simulator_};
+  std::map<BlockAddress, Duration> loss_times_;
   size_t host_offset_ = simulator_.get_random().draw_below(2);
   Duration report_recovery_time_{};
   WriteId last_write_id_ = 0;
@@ -168,7 +184,7 @@ struct Workload::Session {
   /// Null for a plain connection.
   std::shared_ptr<Guest> guest;
   /// Its open can have found no controller, which makes it a reader.
-  bool is_opened_during_faults = false;
+  bool can_lack_controllers = false;
   bool has_written = false;
   bool is_fenced = false;
   /// A write was refused after an earlier one had succeeded.

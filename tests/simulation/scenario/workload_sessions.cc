@@ -118,6 +118,7 @@ Task<Workload::SessionResult> Workload::open_session(const Client& client,
                                                      OpenOptions options) {
   const size_t state_index = ownership_.get_state_index(cache.volume);
   const bool is_during_faults = !is_success_required_;
+  const Duration start = simulator_.get_elapsed();
   options.client.host = client.host;
   std::shared_ptr<Volume> handle =
       EVAC_CO_TRY(co_await client.client.open_volume(client.volume.record.name, options));
@@ -128,8 +129,11 @@ Task<Workload::SessionResult> Workload::open_session(const Client& client,
   log_message(LogLevel::debug, "opened connection={} volume={} token={} is_standby={}",
               connection.number, cache.volume, std::to_underlying(options.token.id),
               connection.is_standby);
+  const bool can_lack_controllers =
+      is_during_faults &&
+      outages_.can_explain_timeout(fmt::format("client-{}", client.index), start);
   co_return std::make_shared<Session>(client.volume, connection, std::move(handle), nullptr,
-                                      is_during_faults);
+                                      can_lack_controllers);
 }
 
 Task<Workload::SessionResult> Workload::open_plain_session(const Client& client,

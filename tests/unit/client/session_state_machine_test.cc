@@ -138,6 +138,14 @@ TEST_F(SessionStateMachineTest, OpenWithoutControllersNeverWrites) {
   EXPECT_FALSE(machine.needs_release(volume));
 }
 
+TEST_F(SessionStateMachineTest, ReplacedConnectionReadsAsASessionWhileItsTokenIsEligible) {
+  Client replaced = open_writer(TokenScope::exported);
+  open_session(TokenScope::exported, replaced.machine.get_token());
+  replaced.machine.observe_record(volume);
+  ASSERT_EQ(replaced.machine.get_state(), State::disconnected);
+  EXPECT_FALSE(trusts_old_version(replaced));
+}
+
 TEST_F(SessionStateMachineTest, RefusedConnectionReadsAsASessionWhileItsTokenIsEligible) {
   open_writer(TokenScope::local);
   apply_event(EvictEvent{});
