@@ -59,4 +59,4 @@ With a fixed 4 s between the restarts, some extents were always moving, and both
 | The last copy is on a server that its peers cannot reach (J41) | The repair waits, and ends once the network does. | A relay needs a process that reaches both servers. A controller's certificate may not read blocks, and that is worth more than this case of three faults. |
 | A drain at 99% of the clients' space (J53) | Not run again. | That is 86.6% of each disk, and planned moves stop at 86% so that clients keep their space. `status` names the capacity to add. |
 | `disk undrain` | 36 moves of 64 MiB ended in 4.5 to 5 simulated seconds at the reference load, and none completed. Without clients, 2,844 ended within 0.5 s. | The undrained disk first fetches the writes that it has missed. A leader starts 512 such cancellations at once, and 128 more each second. |
-| Two verified copies on saturated hard disks | In two of four runs of one random fault schedule on real processes, `min_copies` was still 2 after 50 s, as in three runs on release 0.4. In the traced run, one member's disk spent 70% of its time destaging and 19% on clients, and a copy of three blocks took 37 s. | With two verified copies, a repair keeps only its [minimum share](../docs/design/io-scheduling.md), and spends it in seeks. A larger share was not tried. |
+| Two verified copies on saturated hard disks | In two of four runs of one random fault schedule on real processes, `min_copies` was still 2 after 50 s, as in three runs on release 0.4. In the traced run, one member's disk spent 70% of its time destaging and 19% on clients, and a copy of three blocks took 37 s. | With two verified copies, a repair keeps only its [minimum share](../docs/design/io-scheduling.md), and spends it in seeks. A larger share was not tried. In `RepairShareTest`, an expected failure, 32 MiB take 0.9 simulated seconds on idle disks, 5.6 beside 32 readers, and 54 beside 32 writers; 27 with a write log. |

@@ -64,4 +64,5 @@ A detected rollback beside a restarted and an offline member now waits for the o
 three, can need `accept-salvage`. Each start and each reversion costs one journal commit and a share of one map commit. The load of 12,000 disks is calculated, not measured.
 
 **Open.** An independent tester (a model) restarted each server eight times under controllers of 0.4, and three more times with one upgraded controller. In two of three runs, an intact
-disk then counted as an earlier image; its data was right. By the code, the full list of proposals drops its last one, which can be the committed one.
+disk then counted as an earlier image; its data was right. The full list of proposals drops its last one, which can be the committed one.
+`IncarnationTest.RestartWithoutARenewalKeepsTheCommittedProposalOfAFullList` forces that, as an expected failure.

@@ -19,18 +19,18 @@ then restored them. All figures are simulated. "Other histories" are runs with a
 | A27: a new reader beside two full disks | Restored | `NewReaderReadsAllBlocksIfNeitherDiskHasSpace`. It is a separate test, because after that read the overwrite succeeds that the other test expects to fail. |
 | A28: two of three servers are lost after a read | Restored | `test_read_stability.py` requires the wait, the advice, and the acknowledged block after `accept-loss`. It found [a bug](bugs/0.4-A28-lost-short-set-is-not-reported.md). |
 | A29: rings of production size | Added | The seeds from 625,000,000 and 875,000,000 on. The product keeps its special case for small rings. |
-| A30: timeouts in a burst | **Open** | `--expect-timeout` and the repetition are gone, but [an exemption](#the-exemption-of-write-timeouts) replaces them. [No bound was found](bugs/journal-7-write-timeout-in-burst.md#a-second-attempt-at-a-bound). |
+| A30: timeouts in a burst | Expected failure | `--expect-timeout` and the repetition are gone, but [an exemption](#the-exemption-of-write-timeouts) replaces them. [No bound was found](bugs/journal-7-write-timeout-in-burst.md#a-second-attempt-at-a-bound), and `BurstTest` shows a burst that [no order can serve in time](bugs/0.4-seeds-375-564-read-timeout-in-burst.md). |
 | A31: a leaked version | [Fixed](bugs/0.4-A31-retained-version-is-never-freed.md) | |
-| A32: both disks of a short set die | Partly | `ReadsWaitAfterTheLossOfBothDisksUntilItIsAccepted` and A28 keep both dead. The random scenario still returns one, because its histories cannot express an accepted loss. |
+| A32: both disks of a short set die | Restored | The random scenario accepts the loss in three of four cases, also with snapshots or if reads change. A block's history must be linearizable up to the acceptance, and without the earlier reads up to the end. |
 | A33: copies of a snapshot | Restored | An exempt or closed disk counts only if it has held the contents. |
 | A34: the ring of an interrupted opening | Restored | The scenario opens a copy of the image that the interrupted opening found, and records its bindings. |
 | A35: a burst of 24 writes | Expected failure | 37 service times against 30, in 25 rounds. The former single round [failed for half of the seeds](disk-format-4.md#tests-that-depended-on-one-random-sequence). Reads yield for only 24, and another test bounds their wait. |
-| A37: the storm's fill | **Open** | `harness/image.py` keeps its queue depths of 2 and 16. Only the scenario of aged disks fills with a disk model. |
+| A37: the storm's fill | Restored | Its queue depth is 32 again. On a saturated host, no extent left a flagged disk in one measured fill each of 30 disks (8 GiB flagged), 120 disks (64 GiB) and 30 `nearline` disks. Release 0.4 passed the first too, so the cause is still not traced, and the default of 1 TiB was not run. [Aged disks](../docs/reference/performance.md#aged-disks) are the storm after spilling. |
 | A38: two spill tests | Restored, and an expected failure | All blocks are compared again. The direct write takes 476 ms against 300: its data is written after 4 ms, and its commit then yields to 33 writes of the urgent round. |
 | A39: quiet volumes beside a saturating one | Expected failure | The write p99 goes from 38 ms to 62 and 69, against a limit of 1.5 times. The limit of 2 stays beside it. |
 | A40: overtaking, and the age of failed writes | Equally strict | The median of nine runs has the limits of the median of five, and an expected failure checks every run. 210 ms follows from the link's rate. |
-| A41: a write of a connection without a controller | Partly | The message counts only for an open during the faults. The faults of its host are not checked. |
-| A42: a slow salvage, and one `ENOSPC` | Partly | `bad_sector_test.cc` bounds the salvage's reads and time. The `ENOSPC` was never traced, so it has no test. |
+| A41: a write of a connection without a controller | Restored | The message counts only if the open has lasted for its timeout, during an injected fault of its host, a controller, the map store or their links (`OutageLog`). The planted bug `writable_open_gives_up_early` checks that. |
+| A42: a slow salvage, and one `ENOSPC` | Directed tests | `bad_sector_test.cc` bounds the salvage's reads and time. `SmallDisksRefuseOverwritesOnlyWhenFull*` has disks of 64 MiB with a snapshot: `ENOSPC` comes at the last block that fits, and ends with larger disks. The recorded run itself was never traced. |
 | Three `DrainTailTest` cases | Restored | They have 5 MB/s again, and passed in eight other histories too. |
 | `LargeSlowDiskDrainTest` | Restored, nearly | `FiveSlowDisksDrainTest` has the five disks, the sizes and the window of 40 s. In eight histories the read ratio was 1.12 to 1.21. The write ratio was 1.00 to 1.02, but once 1.27, so the mean of two runs is checked. |
 | `CopyYieldingTest` | Replaced | Neither it nor its former version failed without the change. The former one is back as `HealthySourceYieldingTest`, with 11 s instead of 15. It passed 12 of 12 histories, and failed all without the change. |
@@ -148,3 +148,17 @@ probably because qemu had not opened its volume after 2 s. The script now waits 
 - `controller_restart_evicts_idle_polled_owner.py` went with the [fix of client-3](bugs/0.4-connectors-17-client-3-polled-owner.md). `RunningWriterTest.IdlePolledOwnerOutlastsARestartOfAllControllers` replaces it.
 - `open_bugs.txt` lost that script, and those of journal-5 and of release 0.3's tenants-5. Those two bugs are open; their scripts force no race, so they are in `open_bugs_outside_ci.txt`.
 - `test_crashed_cluster_of_0_4_opens_with_snapshots_and_unreplayed_logs` started a drain, but in five of six runs that had ended before the crash. It now pauses an open move, and also reads everything again after the drain.
+
+## Races between controllers, and a saturated host
+
+A command asks a random controller, and each controller receives the reports of the other processes separately. A search for a wait that is followed by a second query found 14 places
+in which that query depends on such reports: in `test_audit.py`, `test_bad_sectors.py`, `test_capacity.py`, `test_damage.py`, `test_disk_faults.py`, `test_drain.py`, `test_evacuation.py`,
+`test_health_checks.py`, `test_hung_disks.py`, `test_ownership.py` and `test_write_log.py`. None had been seen to fail. They now use `wait_for_all_controllers`, and keep their assertions.
+No further test compares the names of two snapshots that can be from one second.
+
+| Test | Change and reason | Weaker? |
+|---|---|---|
+| `test_maintenance_keeps_a_majority_of_etcd` | It failed once at a load of over 100 on 32 cores, with a second hazard whose text was not logged; its controllers had stalled for over 1 s. It now waits for the exact list, and requires the hazard of etcd in every answer. | Slightly: a further hazard may appear for a moment. |
+| The fill of the random simulation | Seeds 40000818 and 140000093 failed before their first fault, because the fill got the [documented `EIO`](../docs/operations/capacity.md#new-blocks) instead of `ENOSPC`: a move had read the write, so it could not be undone. The fill now accepts the same errors as the clients. | For that one write |
+| `RejoinBeforeUpgradeTest` | It had stopped detecting `ambiguous_join_is_trusted`, because incarnations revealed its old image. It now removes them, as no map of format 2 or 3 has any. | No |
+| The planted bug `refused_token_reads_like_a_reader` | A new condition had made its pattern harmless to its test. It now removes that condition, and the former pattern has a new test. | No |

@@ -10,6 +10,6 @@ gave a time for a partly blocked drain (6), and lost a removed disk (7). Back le
 **Fix.** A copy of a rack without an online disk counts for a running rack without a member (1). Once an extent that lacked space before a disk's addition is copying, the others do not count as blocked.
 Clearing them at the addition would let the status flicker after a useless disk (2). Only current members count (3), so partly filled targets make the estimate slightly too high. The rest are edits of the page.
 
-**What remains.** If the added disk is slow, the capacity is requested again without a reason.
+**What remains.** If the added disk is slow, the capacity is requested again without a reason. `CapacityTest.BlockedDrainSaysThatTheAddedDiskIsSlow` is its expected failure.
 
 **Test.** `RequestsCapacityInRacksThatRun`, `RequestsNoFurtherCapacityWhileTheAddedDiskFills`, `EmptyTargetsOfMovesDoNotLowerTheStoredData` and `test_dashboard.py`.

@@ -31,7 +31,11 @@ A bound needs admission control, as for writes.
 The first variant was kept later, for any kind of disk. In `SlowDoubtfulReadTest`, the hedge delay is 400 ms and the first member takes 1.5 s. The read takes 306 ms instead of 526,
 because it needs no second attempt. Seed 564 already passed without the variant by then. With it, seed 375 still failed, and the other first 1,000 seeds passed.
 
-**Test.** None. Both seeds were expected failures (`--expect-failure` in `tests/simulation/CMakeLists.txt`), until unrelated changes gave them histories that pass. The bug is not fixed,
+**Test.** `BurstTest` in `saturated_disk_test.cc` is an expected failure that needs no particular seed. Twelve clients with the library's deadlines start 180 scattered reads of one extent, or 60 writes, at one instant.
+With `io_timeout=0.3s`, 101 reads or all 60 writes time out. With the default none does, and the last one ends after 0.71 or 0.81 s, which is 12 or 13 ms for each request of a disk.
+The disks of the test add 10 ms to a request on average, so no order of the requests could meet 0.3 s. The test shows the overload, not the three weaknesses above.
+
+Both seeds were expected failures (`--expect-failure` in `tests/simulation/CMakeLists.txt`), until unrelated changes gave them histories that pass. The bug is not fixed,
 so any change of the simulated histories can make a seed fail that then has to be listed.
 
 **Tracing.** `--verbose` starts a timer for each hard disk (`time_logger_` in `block_store.cc`), with which seed 564 has another history and passes. Its trace was taken without that timer.

@@ -18,7 +18,7 @@ A missed snapshot therefore returns after any writes and snapshots. An accepted 
 These were rejected by reasoning.
 
 **Tests.** `MissedSnapshotTest.LockedSnapshotReturns*` and `OverwrittenVersionsAreFreed*`. The test with a later snapshot has only two absent servers.
-With three, extents are unconfirmed, so a written volume cannot settle, and `snapshot create` is abandoned after 85 s.
+With three, extents are unconfirmed, so a written volume cannot settle, and `snapshot create` is abandoned after 85 s. `SnapshotOfAWrittenVolumeSucceedsBesideUnconfirmedExtents` is the expected failure for that.
 
 **Cost.** Until the missed disks are reconciled or removed, the first overwrite of each block takes new space, also in a reserved volume. A volume can have more than 256 snapshots after the merge.
 A server of release 0.4 does not keep those versions, so the map must not be rebuilt with `--allow-incomplete` during a rolling upgrade. A map that release 0.4 has rebuilt keeps its former limit.

@@ -4,4 +4,4 @@
 - **Symptom.** An exit handler joined a thread that opened a client, and the process never ended.
 - **Cause.** Only requests checked for the cleanup, after which every `ForkGuard` scope blocks.
 - **Fix.** The open fails with `EVAC_UNAVAILABLE`. A call that is in progress during the cleanup can still block.
-- **Test.** `test_requests_fail_after_the_cleanup_of_openssl`.
+- **Test.** `test_requests_fail_after_the_cleanup_of_openssl`. `test_request_in_progress_ends_after_the_cleanup_of_openssl` is an expected failure: its read is still blocked 3 s after the servers have resumed.

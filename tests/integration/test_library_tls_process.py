@@ -37,6 +37,32 @@ assert b"cannot open the client: the process is exiting" in library.evac_get_err
 """)
 
 
+@pytest.mark.xfail(reason="the library's threads stop at their next use of OpenSSL", strict=False)
+def test_request_in_progress_ends_after_the_cleanup_of_openssl(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, racks=3, disks_per_server=1, gateways=1)
+    cluster.create_volume("scans", MIB)
+    pids = [process["pid"] for process in cluster.list_processes("storage")]
+    run_script(cluster.directory, 0, f"""
+import threading
+assert (open_client(), open_volume(b"scans")) == (0, 0)
+data = ctypes.create_string_buffer(512)
+reader = threading.Thread(target=library.evac_read, daemon=True,
+                          args=(volume, ctypes.c_uint64(0), data, ctypes.c_size_t(512)))
+for pid in {pids}:
+    os.kill(pid, signal.SIGSTOP)
+try:
+    reader.start()
+    reader.join(0.3)
+    ctypes.CDLL("libcrypto.so.3").OPENSSL_cleanup()
+finally:
+    for pid in {pids}:
+        os.kill(pid, signal.SIGCONT)
+reader.join(3)
+print(f"is_blocked={{reader.is_alive()}}", flush=True)
+os._exit(reader.is_alive())
+""")
+
+
 @pytest.mark.parametrize("action", ["open", "close"])
 def test_child_that_is_forked_beside_another_thread_opens_a_client(tls_cluster, action):
     program = EVAC_BINARY.with_name("library_concurrent_fork")

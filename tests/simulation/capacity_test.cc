@@ -4,6 +4,7 @@
 
 #include "controller/map/map_cache.h"
 #include "fleet/model_cluster.h"
+#include "support/expected_failure.h"
 
 namespace evac::fleet::capacity_test {
 namespace {
@@ -177,6 +178,21 @@ TEST(CapacityTest, RequestsNoFurtherCapacityWhileTheAddedDiskFills) {
   ASSERT_GT(fleet.get_map().get_disk_extents(DiskId{1}).size(), 60U);
   EXPECT_EQ(fleet.get_blocked_work().extent_count, 0U);
   EXPECT_EQ(fleet.get_blocked_work().byte_count, 0U);
+}
+
+TEST(CapacityTest, BlockedDrainSaysThatTheAddedDiskIsSlow) {
+  Fleet fleet(1, 3, 3);
+  fleet.fill_disks(75);
+  ASSERT_TRUE(fleet.call_controller(ChangeDisksRequest{DiskAction::drain, {DiskId{1}}}));
+  fleet.wait_for_moves();
+  fleet.set_copy_rate(kGiB / 10.0);
+  const DiskId added = fleet.add_server("rack-0", fleet.get_blocked_work().byte_count);
+  fleet.get_model().set_condition(added, DiskCondition::hung);
+  fleet.run_for(10s);
+  ASSERT_TRUE(fleet.get_map().find_disk(added)->is_slow);
+  const ClusterStatus status = fleet.call_controller(GetStatusRequest{}).value();
+  ASSERT_GT(status.extents_blocked, 0U);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(status.blocked_reason.contains("slow")));
 }
 
 TEST(CapacityTest, RequestsCapacityInRacksThatRun) {

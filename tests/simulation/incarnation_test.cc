@@ -3,6 +3,7 @@
 #include "controller/services/incarnation_service.h"
 #include "server/incarnation_keeper.h"
 #include "simulation/scripted_takeover.h"
+#include "support/expected_failure.h"
 #include "support/journal_damage.h"
 
 namespace evac::simulation::incarnation_test {
@@ -32,6 +33,27 @@ class IncarnationTest : public ScriptedTakeoverTest {
     EXPECT_TRUE(EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0])).status.is_verified);
     get_server(entry.current[2]).stop_process(StopKind::kill);
     co_await expect_reads(owner, kAcknowledgedValue);
+    co_return {};
+  }
+
+  /// Starts and kills the stopped holder `restart_count` times while the map neither reports nor
+  /// takes incarnations, like controllers of release 0.4. Then starts it with the former map.
+  Task<Result<void>> restart_without_renewals(int restart_count) {
+    const std::string key = fmt::format("{}00000000", kIncarnationPrefix);
+    const std::string page = *map.find_stored_value(key);
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(co_await store->commit({.changes = {{key}}}));
+    database.set_conditions({.read_only_key = key});
+    for (int count = 0; count < restart_count; ++count) {
+      get_holder().start_process();
+      co_await sleep_for(kStartTime);
+      get_holder().stop_process(StopKind::kill);
+    }
+    co_await sleep_for(kStartTime);
+    database.set_conditions({});
+    EVAC_CO_TRY(co_await store->commit({.changes = {{key, page}}}));
+    get_holder().start_process();
+    co_await sleep_for(kStartTime);
     co_return {};
   }
 
@@ -248,23 +270,23 @@ TEST_F(IncarnationTest, RestartsWithoutRenewalsDoNotOutdateADisk) {
     for (const size_t index : {1, 2}) get_server(entry.current[index]).stop_process(StopKind::kill);
     co_await restart_server(gateway, entry.current[0]);
     get_holder().stop_process(StopKind::kill);
-    // The map then neither reports nor takes incarnations, like controllers of release 0.4.
-    const std::string key = fmt::format("{}00000000", kIncarnationPrefix);
-    const std::string page = *map.find_stored_value(key);
-    const std::unique_ptr<MapStore> store = database.create_store("client");
-    EVAC_CO_TRY(co_await store->commit({.changes = {{key}}}));
-    database.set_conditions({.read_only_key = key});
-    for (int count = 0; count < 10; ++count) {
-      get_holder().start_process();
-      co_await sleep_for(kStartTime);
-      get_holder().stop_process(StopKind::kill);
-    }
-    co_await sleep_for(kStartTime);
-    database.set_conditions({});
-    EVAC_CO_TRY(co_await store->commit({.changes = {{key, page}}}));
-    get_holder().start_process();
-    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await restart_without_renewals(10));
     EXPECT_FALSE(co_await has_check(gateway, "salvaged_disk"));
+    co_return {};
+  });
+}
+
+TEST_F(IncarnationTest, RestartWithoutARenewalKeepsTheCommittedProposalOfAFullList) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    for (const size_t index : {1, 2}) get_server(entry.current[index]).stop_process(StopKind::kill);
+    co_await restart_server(gateway, entry.current[0]);
+    get_holder().stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await restart_without_renewals(10));
+    EXPECT_FALSE(co_await has_check(gateway, "salvaged_disk"));
+    get_holder().stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await restart_without_renewals(1));
+    const bool is_outdated = co_await has_check(gateway, "salvaged_disk");
+    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(is_outdated));
     co_return {};
   });
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/snapshot_fixture.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::missed_snapshot_test {
 namespace {
@@ -68,6 +69,23 @@ TEST_F(MissedSnapshotTest, LockedSnapshotReturnsAfterAnOverwrite) {
     EXPECT_FALSE(
         co_await call_controller(DeleteSnapshotsRequest{refer_to_snapshot("scans", "missed")}));
     co_return {};
+  });
+}
+
+TEST_F(MissedSnapshotTest, SnapshotOfAWrittenVolumeSucceedsBesideUnconfirmedExtents) {
+  script_timeout = 10min;
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await rebuild_without_snapshot());
+    EXPECT_FALSE(load_map().get_unconfirmed_extents().empty());
+    EVAC_CO_TRY(co_await fill_and_release(3, 1));
+    const auto creation = co_await take_snapshot("scans", "early");
+    const std::string message = creation ? "" : creation.error().message;
+    EXPECT_KNOWN_FAILURE(EXPECT_THAT(message, testing::Not(testing::HasSubstr("was abandoned"))));
+    EVAC_CO_TRY(co_await complete_map());
+    EVAC_CO_TRY(co_await take_snapshot("scans", "late"));
+    EXPECT_THAT(list_snapshot_names("scans"), ElementsAre("known", "missed", "late"));
+    EVAC_CO_TRY(co_await expect_value("scans/missed", 2));
+    co_return co_await expect_value("scans/late", 3, 1);
   });
 }
 
