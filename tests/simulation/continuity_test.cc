@@ -1,6 +1,7 @@
 // A journal position outside the disk tells a restart from a rollback; see
 // docs/design/synchronization.md.
 
+#include "map/incarnation.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation::continuity_test {
@@ -180,6 +181,10 @@ TEST_F(ContinuityTest, WaitsAfterRollbackTogetherWithTheFileOfAnEarlierProcess) 
     get_image(restarted) = old_image.value();
     server.get_runtime_files() = old_files;
     database.set_conditions({});
+    // The incarnation of the restart would reveal the image by itself.
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(
+        co_await store->commit({.changes = {{fmt::format("{}00000000", kIncarnationPrefix)}}}));
     server.start_process();
     co_return co_await expect_wait_for_offline_member(client);
   });

@@ -564,6 +564,10 @@ TEST_F(FullReplicaTest, IdleClientDoesNotRelyOnItsLastAnswer) {
     EVAC_CO_TRY(co_await write_burst(*filler, 0, kFittingBlockCount));
     co_await sleep_for(30s);
     EXPECT_EQ(EVAC_CO_TRY(co_await write_burst(*volume, 1, kRefusedBlockCount)), 0);
+    // A write that was sent and undone would have left a version.
+    const auto response = EVAC_CO_TRY(co_await call_replica(
+        client, find_large_disk(), Generation::none, ReadBlockRequest{.index = 1}));
+    EXPECT_EQ(response.block.version, Version{});
     EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount);
     co_return {};
   });
