@@ -165,3 +165,4 @@ No further test compares the names of two snapshots that can be from one second.
 | `FullReplicaTest.IdleClient*` | The undo of a refused write hid `fullness_never_expires`. The test now also requires that the write was never sent. | No |
 | The planted bug `salvage_keeps_snapshots` | Its test passes without the rule, so it names another existing test. | No |
 | The planted bug `refused_token_reads_like_a_reader` | A new condition had made its pattern harmless to its test. It now removes that condition, and the former pattern has a new test. | No |
+- The tests of `test_cluster_images.py` have their own ports and runtime directories, because [concurrent clones reached each other](bugs/0.4-ci-clones-of-an-image.md). No assertion changed.

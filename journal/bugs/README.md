@@ -143,6 +143,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [Three regressions of the fixes for missed snapshots](0.4-fixes2-1-2-3-regressions-of-unknown-limits.md)
 - [Trim records that snapshots retain filled the index (snapshots-4)](0.4-snapshots-4-retained-trims-fill-index.md)
 - [Two backup directories shared one hold (archive-11)](0.4-archive-11-directories-share-hold.md)
+- [Two tests of one cluster image exchanged data](0.4-ci-clones-of-an-image.md)
 - [Two doubtful cases were served instead of awaited (A5, J26, A6), and J13](0.4-A5-A6-old-value-instead-of-a-wait.md)
 - [Two failed listeners of etcd waited for each other](0.4-procedures-10-two-failed-listeners.md)
 - [Two misread reports of smartctl](0.4-field-11-12-smartctl-fields.md)

@@ -13,6 +13,8 @@ from harness.local_cluster import LocalCluster
 from harness.programs import REPOSITORY_ROOT, run_program
 
 IMAGE_OPTIONS = {"servers": 5, "disks_per_server": 1, "racks": 5, "extent_size": "1MiB"}
+# The map of each image has addresses with ports below this one.
+IMAGE_END_PORT = 17000
 VOLUME_SIZE = 4 * MIB
 SNAPSHOT_NAME = "map.snapshot"
 BACKUP_NAME = "map.backup"

@@ -12,8 +12,8 @@ from typing import Any
 
 import rpc_connection
 from cluster_images import (
-    BACKUP_NAME, DIVERGENT_BLOCKS, IMAGE_OPTIONS, IMAGES, SNAPSHOT_NAME, VOLUME_SIZE, Image,
-    get_image_path, list_changes, make_block,
+    BACKUP_NAME, DIVERGENT_BLOCKS, IMAGE_END_PORT, IMAGE_OPTIONS, IMAGES, SNAPSHOT_NAME,
+    VOLUME_SIZE, Image, get_image_path, list_changes, make_block,
 )
 from conftest import open_cluster
 from harness.cluster import BLOCK_SIZE
@@ -99,6 +99,7 @@ def make_image(name: str, directory: Path) -> None:
     if image.format_version > 1:
         options["plaintext_disks"] = not image.is_encrypted
     with open_cluster(directory, **options) as cluster:
+        assert cluster.base_port < IMAGE_END_PORT, f"{cluster.base_port=}; stop other clusters"
         names = [process["name"] for process in cluster.list_processes()
                  if process["role"] != "etcd"]
         fill_volumes(cluster, image)

@@ -8,10 +8,11 @@ import time
 import pytest
 
 from cluster_images import (
-    BACKUP_NAME, DIVERGENT_BLOCKS, IMAGE_OPTIONS, IMAGES, VOLUME_SIZE, compute_contents,
-    install_image, make_block,
+    BACKUP_NAME, DIVERGENT_BLOCKS, IMAGE_END_PORT, IMAGE_OPTIONS, IMAGES, VOLUME_SIZE,
+    compute_contents, install_image, make_block,
 )
 from data_directories import empty_data_directory, get_data_directory
+from harness import port_ranges
 from harness.cluster import BLOCK_SIZE
 from harness.polling import wait_until
 from upgrade_steps import (
@@ -20,6 +21,13 @@ from upgrade_steps import (
 from volume_data import assert_contents, assert_three_copies, write_contents
 
 DISK_FORMAT_VERSION = 4
+
+
+@pytest.fixture(autouse=True)
+def isolate_clones(monkeypatch, erase_runtime_files):
+    """Concurrent tests run clones of one image, with equal cluster ids and disk UUIDs. Each gets
+    its own runtime directory, and none listens at the former addresses that the others contact."""
+    monkeypatch.setattr(port_ranges, "FIRST_PORT", IMAGE_END_PORT)
 
 
 def list_disk_paths(cluster):
