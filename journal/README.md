@@ -176,6 +176,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 ### Reviews
 
 - [Tests that changed with the fixes of release 0.4](tests-changed-with-the-fixes-of-0.4.md)
+- [The check of release 0.4.1](release-0.4.1-check.md)
 - [The independent check of release 0.4](release-0.4-check.md)
 - [Review of the tests that changed since release 0.2](review-of-changed-tests.md)
 - [Review of the limits that release 0.2 stated](review-of-stated-limits.md)
