@@ -44,6 +44,25 @@ then restored them. All figures are simulated. "Other histories" are runs with a
 | The scripts of journal-5 and of release 0.3's tenants-5 | **Open** | They force no race, and run only with `./test.sh known_bugs`. |
 | The users of `create_refused_writes` | **Open** | The writer does not know of its failed write. |
 
+For A32, 1,900 runs had four servers, frequent stops and double deaths of disks. The operator accepted 51 losses, 22 of them with snapshots and four of a version that no remaining disk had. No check failed.
+
+### Exemptions that remain
+
+No seed is listed as tolerated. The two uses of `--expect-failure` test that option.
+
+| Exemption | Reason |
+|---|---|
+| [A write's timeout at 0.3 s beside a saturated disk](#the-exemption-of-write-timeouts), 32 times in a run, in three seeds plus 1% | A burst can ask for more work than a disk does in that time. It is an open bug, with `BurstTest`. |
+| A request of the random simulation may succeed after its `io_timeout`. | Its clients are those of a gateway, which check the timeout between attempts. `request_deadline_test.cc` tests the library's deadlines. |
+| A disk whose data the test has destroyed, or whose ring it has altered, counts for what it once held. | The promise is three copies before a fault. The exemption ends once the cluster is healthy. |
+| `fsck` may name a disk with injected corruption. | The damage is latent until it is read. Two copies are still required. |
+| Transient errors, and those of a full disk, during the faults and the fill | They are documented. Every request must succeed after the recovery. |
+| A refused write after an open that has timed out in an outage, or after an excluded connection of the same guest | Both refusals are documented. Neither can hide a second writer. The second is wider than the product's rule. |
+| After an accepted loss or salvage, snapshots may be damaged; after the former, an unacknowledged write may be undone or revived. | The operator has accepted that. Every acknowledged write is still checked. |
+| The move checker accepts an unfinished repair if only one rack has room. | Three copies in one rack would break a rule of placement. |
+| Tests of open bugs whose trigger is a race or takes minutes do not decide the CI's result. | They would fail it at random. |
+| The CI has 16 workers, and its guests have no lockup and timer checks (A36). | A starved process cannot be told from a failed one. The tests also run [on a saturated host](#races-between-controllers-and-a-saturated-host). |
+
 ### The random simulation and three losses
 
 Each fix was removed, and each of these is a planted bug.
@@ -156,6 +175,8 @@ in which that query depends on such reports: in `test_audit.py`, `test_bad_secto
 `test_health_checks.py`, `test_hung_disks.py`, `test_ownership.py` and `test_write_log.py`. None had been seen to fail. They now use `wait_for_all_controllers`, and keep their assertions.
 No further test compares the names of two snapshots that can be from one second.
 
+`tests/integration` ran at 707e5747 with four workers at idle priority, while the load was between 90 and 220 on 32 cores. `test_package.py` was omitted. Of 925 tests, one failed.
+
 | Test | Change and reason | Weaker? |
 |---|---|---|
 | `test_maintenance_keeps_a_majority_of_etcd` | It failed once at a load of over 100 on 32 cores, with a second hazard whose text was not logged; its controllers had stalled for over 1 s. It now waits for the exact list, and requires the hazard of etcd in every answer. | Slightly: a further hazard may appear for a moment. |
@@ -163,6 +184,6 @@ No further test compares the names of two snapshots that can be from one second.
 | `RejoinBeforeUpgradeTest` | It had stopped detecting `ambiguous_join_is_trusted`, because incarnations revealed its old image. It now removes them, as no map of format 2 or 3 has any. | No |
 | `ContinuityTest.WaitsAfterRollbackTogetherWithTheFile*` | The same for `continuity_ignores_instance`. | No |
 | `FullReplicaTest.IdleClient*` | The undo of a refused write hid `fullness_never_expires`. The test now also requires that the write was never sent. | No |
-| The planted bug `salvage_keeps_snapshots` | Its test passes without the rule, so it names another existing test. | No |
+| The planted bugs `salvage_keeps_snapshots` and `barrier_ends_activation` | The test of the first passes without the rule, and the first failed seed of the second showed only the read timeout in a burst. Each now names an existing test that fails. | No |
 | The planted bug `refused_token_reads_like_a_reader` | A new condition had made its pattern harmless to its test. It now removes that condition, and the former pattern has a new test. | No |
 - The tests of `test_cluster_images.py` have their own ports and runtime directories, because [concurrent clones reached each other](bugs/0.4-ci-clones-of-an-image.md). No assertion changed.
