@@ -114,6 +114,7 @@ figures of its time. The [manual](../README.md#documentation) describes the pres
 
 - [Authentication, authorization and local users](security.md)
 - [Bounds on the three leaks of revoked certificates](bounds-on-revoked-certificates.md)
+- [The memory of one certificate in an RPC server](rpc-memory-of-a-certificate.md)
 - [Disk encryption and identity](disk-encryption.md)
 - [TLS over a Stream](etcd-tls.md)
 - [The cost of TLS](tls-cipher.md)

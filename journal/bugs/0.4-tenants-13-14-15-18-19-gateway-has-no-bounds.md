@@ -19,7 +19,8 @@ For 18, one low limit of connections would also bound the memory, but a host wit
 
 Connections that have not selected an export need no certificate, so they count for their host, which may have 4,096.
 
-**What remains.** The connections to controllers and storage servers have a bound on each one's memory, but not on their number. A limit low enough to bound the memory would
-refuse the hosts that share a certificate, each of which connects to every shard. It was not attempted. Trims wait for a limit with their 64 KiB each. A tenant with many certificates has the bounds of each.
+Controllers and storage servers have [a bound of their own](../rpc-memory-of-a-certificate.md).
 
-The first fix left out zeroings with `NO_HOLE`, and a tester of the fixes (a model) filled the gateway with them (tfix2-4). They now wait for all their parts first. No test in CI covers that.
+**What remains.** Trims wait for a limit with their 64 KiB each. A tenant with many certificates has the bounds of each.
+
+The first fix left out zeroings with `NO_HOLE`, and a tester of the fixes (a model) filled the gateway with them (tfix2-4). They now wait for all their parts first. `test_zeroings_that_wait_for_a_limit_leave_memory_to_others` covers that.

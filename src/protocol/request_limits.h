@@ -11,4 +11,7 @@ inline constexpr size_t kMaximumReportSize = kMiB;
 /// its size, so a client or reader may send only what the volumes of one certificate need.
 size_t get_maximum_body_size(const RpcPeer& peer, uint16_t method);
 
+/// See RpcServer::set_memory_limit.
+size_t get_client_memory_limit(const RpcPeer& peer);
+
 }  // namespace evac

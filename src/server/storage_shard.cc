@@ -58,6 +58,7 @@ class ShardInstance {
   /// Succeeds when the shard has to register again.
   Task<Result<void>> run() {
     server_->set_body_limit(get_maximum_body_size);
+    server_->set_memory_limit(get_client_memory_limit);
     add_inventory_service(shard_, *server_);
     add_volume_space_service(shard_, *server_);
     server_->start(EVAC_CO_TRY(network_.listen(options_.listen_address)));

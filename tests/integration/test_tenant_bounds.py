@@ -117,6 +117,40 @@ def test_requests_that_wait_for_a_limit_leave_memory_to_others(cluster):
         wait_for_read(handle, cookie)
 
 
+def test_zeroings_that_wait_for_a_limit_leave_memory_to_others(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3, disk_size="1GiB",
+                            gateways=1)
+    handles = []
+
+    def poll_handles():
+        for handle in handles:
+            while handle.aio_in_flight() and handle.poll(0):
+                pass
+
+    def queue_zeroings(name, request_count):
+        handles.append(connect_export(cluster, name, name))
+        for _ in range(request_count):
+            handles[-1].aio_zero(4 * MIB, 0, flags=nbd.CMD_FLAG_NO_HOLE)
+        poll_handles()
+
+    create_tenant(cluster, "unlimited")
+    for name in (f"limited-{index}" for index in range(6)):
+        create_tenant(cluster, name)
+        cluster.run("volume", "limit", name, "--bandwidth=64KiB")
+        for _ in range(2):
+            queue_zeroings(name, 16)
+    # These take the headroom, because a name's connections after the 64th reserve only 128 KiB.
+    for _ in range(72):
+        queue_zeroings("limited-5", 1)
+    other = connect_export(cluster, "unlimited", "unlimited")
+    handles.append(other)
+    for _ in range(3):
+        cookie = other.aio_pread(nbd.Buffer(8 * MIB), 0)
+        wait_until(lambda: poll_handles() or not other.aio_in_flight(), "a read")
+        assert other.aio_command_completed(cookie)
+    assert handles[0].aio_in_flight()
+
+
 def test_opens_through_a_gateway_have_the_rate_of_their_certificate(cluster):
     create_tenant(cluster, "opener")
     start_time = time.monotonic()

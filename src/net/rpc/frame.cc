@@ -58,8 +58,9 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
                                BodySizeLimit get_body_limit) {
   FrameHeader header{};
   EVAC_CO_TRY(co_await reader.read_exact(std::as_writable_bytes(std::span(&header, 1))));
-  EVAC_CO_TRY(
-      validate_header(header, get_body_limit ? get_body_limit(header.method) : kMaximumStateSize));
+  const size_t frame_size = size_t{header.body_size} + header.payload_size;
+  EVAC_CO_TRY(validate_header(
+      header, get_body_limit ? get_body_limit(header.method, frame_size) : kMaximumStateSize));
   Frame frame{.kind = header.kind, .method = header.method, .call_id = header.call_id};
   // The body grows as it arrives, so a header alone cannot commit the maximum size.
   while (frame.body.size() < header.body_size) {

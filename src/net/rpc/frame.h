@@ -68,8 +68,9 @@ struct Greeting {
 /// Returns `size` bytes of memory for the payload of a frame with `call_id`.
 using PayloadAllocator = std::function<Buffer(uint64_t call_id, size_t size)>;
 
-/// Returns the largest body that a frame with `method` may have.
-using BodySizeLimit = std::function<size_t(uint16_t method)>;
+/// Returns the largest body that a frame with `method` may have. `frame_size` is the sum of the
+/// sizes of the body and the payload in its header, which has not been validated yet.
+using BodySizeLimit = std::function<size_t(uint16_t method, size_t frame_size)>;
 
 /// Reads and validates one frame. A malformed frame is ErrorCode::invalid_argument.
 Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_payload = {},

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "net/rpc/aligned_sleep.h"
+#include "net/rpc/client_memory.h"
 #include "net/rpc/rpc_client.h"
 
 namespace evac {
@@ -17,7 +18,7 @@ constexpr size_t kRequestsPerTurn = 16;
 
 struct RpcServer::Connection : RpcPeer {
   explicit Connection(std::unique_ptr<Stream> accepted)
-      : stream(std::move(accepted)), reader(*stream), writer(*stream) {
+      : stream(std::move(accepted)), reader(*stream), writer(std::in_place, *stream) {
     // A server has threads of its own, and workers cost its large reads more than they gain.
     stream->disable_workers();
     identity = stream->get_peer_identity();
@@ -27,11 +28,16 @@ struct RpcServer::Connection : RpcPeer {
   void send_frame(FrameKind kind, uint16_t method, uint64_t call_id, Encoder&& message,
                   VolumeId volume = VolumeId::none) {
     if (!is_connected) return;
-    writer.add_frame({kind, method, call_id, std::move(message), volume});
+    OutgoingFrame frame{kind, method, call_id, std::move(message), volume};
+    if (account) {
+      account->add_frame(std::move(frame));
+    } else {
+      writer->add_frame(std::move(frame));
+    }
     ++sent_frame_count;
   }
 
-  Task<void> send_output() { co_await writer.run(); }
+  Task<void> send_output() { co_await writer->run(); }
 
   Task<void> send_keepalives(Greeting greeting) {
     send_frame(FrameKind::keepalive, 0, 0, encode_message(greeting));
@@ -46,20 +52,30 @@ struct RpcServer::Connection : RpcPeer {
       const bool is_busy = active_requests > long_poll_count ||
                            (is_receiving_frame && received_bytes != reader.get_received_bytes());
       if (is_busy && get_now() >= hold_end_time && frame_count == sent_frame_count &&
-          writer.get_queued_bytes() == 0) {
+          writer->get_queued_bytes() == 0) {
         send_frame(FrameKind::keepalive, 0, 0, {});
       }
     }
   }
 
   Task<Result<void>> flush_output() {
-    co_await writer.wait_until_at_most(0);
+    co_await writer->wait_until_at_most(0);
     co_return {};
+  }
+
+  Task<Result<void>> wait_for_eviction() {
+    co_await account->wait_for_eviction();
+    co_return make_error(ErrorCode::overloaded,
+                         "the connections of name={} exceed their memory limit", identity->name);
   }
 
   std::unique_ptr<Stream> stream;
   StreamReader reader;
-  FrameQueue writer;
+  /// Absent after the disconnection, which the handlers' references can outlast.
+  std::optional<FrameQueue> writer;
+  /// These two are absent if the peer has no memory limit.
+  ClientMemory* memory = nullptr;
+  std::optional<ClientMemory::Account> account;
   std::optional<Uuid> cluster_id;
   size_t active_requests = 0;
   /// The part of `active_requests` that needs no keepalives.
@@ -153,30 +169,65 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
   connection->connection_number = ++connection_count;
   const ScopeExit disconnect([&] {
     connection->is_connected = false;
+    connection->account.reset();
+    connection->writer.reset();
     connection->stream.reset();
   });
+  connection->memory = find_client_memory(*connection);
+  if (connection->memory != nullptr)
+    connection->account.emplace(*connection->memory, *connection->writer);
   TaskScope senders;
   senders.spawn(connection->send_output());
   senders.spawn(connection->send_keepalives(
       {.server_index = group_index_,
        .server_count = static_cast<uint16_t>(group_ != nullptr ? group_->get_server_count() : 0)}));
+  if (!connection->account) {
+    std::ignore = co_await receive_requests(connection);
+    co_return;
+  }
+  std::vector<Task<Result<void>>> tasks;
+  tasks.push_back(connection->wait_for_eviction());
+  tasks.push_back(receive_requests(connection));
+  if (const Result<void> result = co_await wait_for_first(std::move(tasks)); !result) {
+    log_message(LogLevel::warning, "closing connection: cause={}", result.error().message);
+  }
+}
+
+ClientMemory* RpcServer::find_client_memory(const RpcPeer& peer) {
+  const size_t limit = peer.identity ? get_memory_limit_(peer) : 0;
+  if (limit == 0) return nullptr;
+  std::shared_ptr<ClientMemory>& memory = client_memories_[peer.identity->name];
+  if (!memory) {
+    // The half for requests then grows like the limit of one connection.
+    memory = std::make_shared<ClientMemory>(
+        [this, limit] { return limit + (get_limit_factor_() - 1) * 2 * kMaximumBufferedBytes; });
+  }
+  return memory.get();
+}
+
+Task<Result<void>> RpcServer::receive_requests(std::shared_ptr<Connection> connection) {
   const auto is_full = [&] {
     const size_t factor = get_limit_factor_() * connection->server_count;
     return connection->active_requests >= factor * kMaximumActiveRequests ||
            connection->active_bytes >= factor * kMaximumBufferedBytes;
   };
-  const auto begin_frame = [&](uint16_t method) {
+  const auto begin_frame = [&](uint16_t method, size_t frame_size) {
     // On a slow link, the client needs keepalives long before the frame ends.
     connection->is_receiving_frame = true;
     if (method != kPingMethod && method != kBindClusterMethod) {
       connection->request_received.notify_all();
     }
-    return get_body_limit_(*connection, method);
+    const size_t body_limit = get_body_limit_(*connection, method);
+    // A larger frame is refused unread.
+    if (connection->account && frame_size <= body_limit + kMaximumPayloadSize)
+      connection->account->set_input_size(frame_size);
+    return body_limit;
   };
   while (true) {
+    if (connection->account) connection->account->set_input_size(0);
     while (is_full()) co_await connection->request_completed.wait();
-    if (connection->writer.get_queued_bytes() > kMaximumBufferedBytes) {
-      co_await connection->writer.wait_until_at_most(kMaximumBufferedBytes);
+    if (connection->writer->get_queued_bytes() > kMaximumBufferedBytes) {
+      co_await connection->writer->wait_until_at_most(kMaximumBufferedBytes);
     }
     Result<Frame> frame = co_await read_frame(connection->reader, {}, begin_frame);
     connection->is_receiving_frame = false;
@@ -192,11 +243,11 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
       frame = make_error(ErrorCode::invalid_argument, "malformed frame: invalid cluster id");
     }
     if (!frame) {
-      if (frame.error().code == ErrorCode::unavailable) co_return;
+      if (frame.error().code == ErrorCode::unavailable) co_return {};
       log_message(LogLevel::warning, "closing connection: cause={}", frame.error().message);
       connection->send_frame(FrameKind::error, 0, 0, encode_message(frame.error()));
       std::ignore = co_await run_with_timeout(1s, connection->flush_output());
-      co_return;
+      co_return {};
     }
     if (frame->method == kPingMethod) {
       connection->send_frame(FrameKind::response, kPingMethod, frame->call_id, {});
@@ -227,9 +278,7 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
 }
 
 Task<void> RpcServer::serve_request(AcceptedRequest request, Frame frame) {
-  const Result<void> match = check_cluster(request);
-  Result<Encoder> response =
-      match ? co_await dispatch_request(frame, request.connection) : std::unexpected(match.error());
+  Result<Encoder> response = co_await execute_request(request, frame, request.connection->memory);
   request.send_response(response, frame.volume);
 }
 
@@ -249,10 +298,23 @@ void RpcServer::forward_request(AcceptedRequest request, Frame frame) {
 Task<void> RpcServer::serve_forwarded_request(std::unique_ptr<ForwardedRequest> request,
                                               Frame frame) {
   const AcceptedRequest& accepted = request->get_request();
-  const Result<void> match = check_cluster(accepted);
-  Result<Encoder> response = match ? co_await dispatch_request(frame, accepted.connection)
-                                   : std::unexpected(match.error());
+  Result<Encoder> response =
+      co_await execute_request(accepted, frame, find_client_memory(*accepted.connection));
   request->set_response(std::move(response), frame.volume);
+}
+
+Task<Result<Encoder>> RpcServer::execute_request(const AcceptedRequest& request, Frame& frame,
+                                                 ClientMemory* memory) {
+  EVAC_CO_TRY(check_cluster(request));
+  if (memory != nullptr && !memory->try_charge_request(request.size)) {
+    co_return make_error(ErrorCode::overloaded,
+                         "the requests in progress of name={} exceed their memory limit",
+                         request.connection->identity->name);
+  }
+  const ScopeExit release([&] {
+    if (memory != nullptr) memory->release_request(request.size);
+  });
+  co_return co_await dispatch_request(frame, request.connection);
 }
 
 Result<void> RpcServer::check_cluster(const AcceptedRequest& request) const {

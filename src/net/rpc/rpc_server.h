@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
+#include <map>
 
 #include "net/rpc/frame.h"
 #include "net/rpc/rpc_server_group.h"
@@ -11,6 +12,8 @@
 #include "runtime/task_scope.h"
 
 namespace evac {
+
+class ClientMemory;
 
 /// The remote end of a server connection. Other threads may read it, and may drop the last
 /// reference to it.
@@ -75,6 +78,11 @@ class RpcServer {
   using BodyLimit = size_t (*)(const RpcPeer& peer, uint16_t method);
   void set_body_limit(BodyLimit source) { get_body_limit_ = source; }
 
+  /// Returns the limit of the ClientMemory of the name of `peer`, or 0 for none. Each step of
+  /// the limit factor above 1 adds 128 MiB.
+  using MemoryLimit = size_t (*)(const RpcPeer& peer);
+  void set_memory_limit(MemoryLimit source) { get_memory_limit_ = source; }
+
   /// Runs around every request. Awaiting `handling` authorizes and handles it.
   using Interceptor = std::function<Task<Result<Encoder>>(const Frame&, const Peer&,
                                                           Task<Result<Encoder>> handling)>;
@@ -122,6 +130,12 @@ class RpcServer {
 
   Task<void> accept_connections(std::unique_ptr<Listener> listener);
   Task<void> serve_connection(std::shared_ptr<Connection> connection);
+  Task<Result<void>> receive_requests(std::shared_ptr<Connection> connection);
+  /// Returns null if `peer` has no memory limit.
+  ClientMemory* find_client_memory(const RpcPeer& peer);
+  /// Like dispatch_request, after the checks of the cluster and of the memory limit.
+  Task<Result<Encoder>> execute_request(const AcceptedRequest& request, Frame& frame,
+                                        ClientMemory* memory);
   Task<void> serve_request(AcceptedRequest request, Frame frame);
   void forward_request(AcceptedRequest request, Frame frame);
   Task<void> serve_forwarded_request(std::unique_ptr<ForwardedRequest> request, Frame frame);
@@ -132,6 +146,9 @@ class RpcServer {
   FrameHandler default_handler_;
   Authorizer authorizer_;
   BodyLimit get_body_limit_ = [](const RpcPeer&, uint16_t) { return kMaximumBodySize; };
+  MemoryLimit get_memory_limit_ = [](const RpcPeer&) { return size_t{0}; };
+  /// By certificate name.
+  std::map<std::string, std::shared_ptr<ClientMemory>> client_memories_;
   Interceptor interceptor_;
   std::function<Uuid()> get_cluster_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
