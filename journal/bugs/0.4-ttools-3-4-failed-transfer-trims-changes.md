@@ -9,7 +9,13 @@ The trims covered more blocks than had ever fitted: those of each attempt, and i
 
 **Fix.** A transfer frees only the blocks that its source has as zeros, which it would have freed in the end anyway.
 
-**What remains.** A pull that zeroes much of the last snapshot's data and also fills the cluster by overwriting other data of it leaves too little space for the revert, as in release 0.4. Only a revert that drops a layer would avoid that.
-`zeroing_pull_blocks_promotion.py` shows it with 80 MiB on disks of 128 MiB, of which the source zeroes a quarter.
+**A second fix.** As in release 0.4, a pull that zeroed some of the last snapshot's data and then filled the cluster still left no space for the revert. A pull now writes the data of its whole group first, and zeroes afterwards.
+That costs no space, because the base retains those blocks anyway. Blocks that a failed pull has written do free space, so they are zeroed earlier, but only if they are at least as many as the missing ones.
+Deferring alone was not enough: the next snapshot's trims freed the blocks of the failed pull, and its data took their space.
 
-**Test.** `test_revert_that_does_not_fit_can_be_undone`. The tester's scripts for both cases pass.
+**Cost.** A pull lists its runs of zeros in memory, at 24 bytes each. Missing blocks count as data also if they turn out to be zeros, so a pull into a full cluster can fail that would just fit.
+
+**What remains.** Another volume can take the freed space: the next member of a group, which `zeroing_pull_blocks_promotion.py` shows, or any volume if the source is lost during the zeroing.
+Freeing nothing before the whole group fits would need its members' plans in advance, and would leave the second case. Only a revert that drops a layer avoids both.
+
+**Tests.** `test_revert_that_does_not_fit_can_be_undone`, `test_secondary_is_promoted_after_a_zeroing_pull_that_does_not_fit` and `test_group_is_promoted_after_a_pull_has_zeroed_one_volume_and_failed_at_the_next`.

@@ -21,19 +21,67 @@ constexpr Duration kTransferRequestTimeout = 60s;
 constexpr Duration kSettlingTimeout = 10min;
 constexpr Duration kSettlingPollInterval = 200ms;
 
+enum class CopiedBlocks : uint8_t { all, data, none };
+
 Task<Result<void>> copy_chunk(Volume& source, Volume& target, PacedWriter& writer,
-                              ChangedRange chunk, CopiedBlocks copied_blocks) {
-  if (chunk.is_zero) co_return co_await target.write_zeroes(chunk.offset, chunk.length);
-  const Buffer data = Buffer::allocate(chunk.length);
-  EVAC_CO_TRY(co_await read_exactly(source, chunk.offset, data.get_span()));
-  ChangedRanges runs = split_by_zeros(data.get_span());
-  if (copied_blocks == CopiedBlocks::zeros)
-    std::erase_if(runs, std::not_fn(&ChangedRange::is_zero));
+                              ChangedRange chunk, CopiedBlocks copied_blocks,
+                              ChangedRanges& skipped_zeros) {
+  Buffer data;
+  ChangedRanges runs{{0, chunk.length, true}};
+  if (!chunk.is_zero) {
+    data = Buffer::allocate(chunk.length);
+    EVAC_CO_TRY(co_await read_exactly(source, chunk.offset, data.get_span()));
+    runs = split_by_zeros(data.get_span());
+  }
+  if (copied_blocks != CopiedBlocks::all) {
+    for (const auto& [offset, length, is_zero] : runs) {
+      if (is_zero) skipped_zeros.push_back({chunk.offset + offset, length, true});
+    }
+    if (copied_blocks == CopiedBlocks::none) co_return {};
+    std::erase_if(runs, std::mem_fn(&ChangedRange::is_zero));
+  }
   co_return co_await run_concurrently(runs.size(), runs.size(), [&](size_t index) {
     const auto& [offset, length, is_zero] = runs[index];
     return is_zero ? target.write_zeroes(chunk.offset + offset, length)
                    : writer.write(chunk.offset + offset, data.slice(offset, length));
   });
+}
+
+/// Like copy_ranges. Returns the blocks of zeros that `copied_blocks` has excluded.
+Task<Result<ChangedRanges>> copy_blocks(Volume& source, Volume& target, const ChangedRanges& ranges,
+                                        const TransferProgress& progress,
+                                        CopiedBlocks copied_blocks) {
+  ChangedRanges skipped_zeros;
+  const uint64_t total_bytes = count_data_bytes(ranges);
+  uint64_t copied_bytes = 0;
+  PacedWriter writer(target);
+  auto range = ranges.begin();
+  uint64_t offset = 0;
+  const auto copy_chunks = [&](size_t) -> Task<Result<void>> {
+    while (range != ranges.end()) {
+      const uint64_t chunk_size = range->is_zero ? kZeroChunkSize : kTransferChunkSize;
+      const uint64_t start = std::max(offset, range->offset);
+      const uint64_t range_end = range->offset + range->length;
+      offset = std::min(range_end, (start / chunk_size + 1) * chunk_size);
+      const ChangedRange chunk{start, offset - start, range->is_zero};
+      if (offset == range_end) ++range;
+      if (const Result<void> result =
+              co_await copy_chunk(source, target, writer, chunk, copied_blocks, skipped_zeros);
+          !result) {
+        range = ranges.end();
+        co_return result;
+      }
+      copied_bytes += chunk.is_zero ? 0 : chunk.length;
+      if (progress) progress(copied_bytes, total_bytes);
+    }
+    co_return {};
+  };
+  if (progress) progress(0, total_bytes);
+  EVAC_CO_TRY(co_await run_concurrently(kConcurrentChunks, kConcurrentChunks, copy_chunks));
+  std::ranges::sort(skipped_zeros, {}, &ChangedRange::offset);
+  ChangedRanges zeros;
+  for (const ChangedRange& run : skipped_zeros) append_changed_range(zeros, run);
+  co_return zeros;
 }
 
 Task<Result<VolumeRecord>> fetch_volume_record(VolumeClient& client, std::string name) {
@@ -60,6 +108,14 @@ Task<Result<void>> wait_until_settled(VolumeClient& client, VolumeRecord volume)
 Task<Result<ChangedRanges>> list_target_changes(const TransferTarget& target, Uuid base) {
   co_return subtract_ranges(EVAC_CO_TRY(co_await list_changed_ranges(*target.volume, base)),
                             target.kept_ranges);
+}
+
+/// Returns the size of the data in `ranges` that `target` has not written since `base`.
+Task<Result<uint64_t>> count_missing_bytes(const TransferTarget& target, Uuid base,
+                                           const ChangedRanges& ranges) {
+  ChangedRanges written = EVAC_CO_TRY(co_await list_target_changes(target, base));
+  std::erase_if(written, std::mem_fn(&ChangedRange::is_zero));
+  co_return count_data_bytes(subtract_ranges(ranges, written));
 }
 
 /// Returns the ranges that an accepted loss has made unreadable in `snapshot`.
@@ -111,33 +167,9 @@ ChangedRanges split_by_zeros(std::span<const std::byte> bytes) {
 }
 
 Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRanges& ranges,
-                               const TransferProgress& progress, CopiedBlocks copied_blocks) {
-  const uint64_t total_bytes = count_data_bytes(ranges);
-  uint64_t copied_bytes = 0;
-  PacedWriter writer(target);
-  auto range = ranges.begin();
-  uint64_t offset = 0;
-  const auto copy_chunks = [&](size_t) -> Task<Result<void>> {
-    while (range != ranges.end()) {
-      const uint64_t chunk_size = range->is_zero ? kZeroChunkSize : kTransferChunkSize;
-      const uint64_t start = std::max(offset, range->offset);
-      const uint64_t range_end = range->offset + range->length;
-      offset = std::min(range_end, (start / chunk_size + 1) * chunk_size);
-      const ChangedRange chunk{start, offset - start, range->is_zero};
-      if (offset == range_end) ++range;
-      if (const Result<void> result =
-              co_await copy_chunk(source, target, writer, chunk, copied_blocks);
-          !result) {
-        range = ranges.end();
-        co_return result;
-      }
-      copied_bytes += chunk.is_zero ? 0 : chunk.length;
-      if (progress) progress(copied_bytes, total_bytes);
-    }
-    co_return {};
-  };
-  if (progress) progress(0, total_bytes);
-  co_return co_await run_concurrently(kConcurrentChunks, kConcurrentChunks, copy_chunks);
+                               const TransferProgress& progress) {
+  EVAC_CO_TRY(co_await copy_blocks(source, target, ranges, progress, CopiedBlocks::all));
+  co_return {};
 }
 
 BeginTransferRequest make_transfer_request(const VolumeRecord& observed, VolumeTransfer transfer) {
@@ -183,7 +215,8 @@ Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
 
 Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
                                 const ChangedRanges& source_changes, const TransferTarget& target,
-                                Uuid base, const TransferProgress& progress) {
+                                Uuid base, const TransferProgress& progress,
+                                ChangedRanges* remaining_zeros) {
   // A client without controllers that has cached the volume as complete asks these replicas.
   EVAC_CO_TRY(co_await dynamic_cast<VolumeHandle&>(*target.volume).wait_until_known_as_partial());
   EVAC_CO_TRY(co_await wait_until_settled(client, target.record));
@@ -196,16 +229,31 @@ Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
   }
   ChangedRanges target_changes = EVAC_CO_TRY(co_await list_target_changes(target, base));
   const ChangedRanges ranges = merge_changed_ranges(changes, target_changes, source.get_size());
-  const Result<void> result = co_await copy_ranges(source, *target.volume, ranges, progress);
+  const bool defers_zeros = base != Uuid() && remaining_zeros != nullptr;
+  const CopiedBlocks copied_blocks = defers_zeros ? CopiedBlocks::data : CopiedBlocks::all;
+  Result<ChangedRanges> deferred_zeros =
+      co_await copy_blocks(source, *target.volume, ranges, progress, copied_blocks);
   std::erase_if(target_changes, std::mem_fn(&ChangedRange::is_zero));
-  if (result || result.error().code != ErrorCode::no_space || target_changes.empty())
-    co_return result;
-  // Only what the source has as zeros is freed. A revert overwrites the other blocks in place, and
-  // would need new space for them after a trim.
-  EVAC_CO_TRY(co_await copy_ranges(source, *target.volume,
-                                   merge_changed_ranges({}, target_changes, source.get_size()),
-                                   nullptr, CopiedBlocks::zeros));
-  co_return co_await copy_ranges(source, *target.volume, ranges, progress);
+  if (!deferred_zeros && deferred_zeros.error().code == ErrorCode::no_space &&
+      !target_changes.empty()) {
+    const ChangedRanges freeable = EVAC_CO_TRY(co_await copy_blocks(
+        source, *target.volume, merge_changed_ranges({}, target_changes, source.get_size()),
+        nullptr, CopiedBlocks::none));
+    if (defers_zeros) {
+      const uint64_t missing_bytes =
+          EVAC_CO_TRY(co_await count_missing_bytes(target, base, ranges));
+      uint64_t freeable_bytes = 0;
+      for (const ChangedRange& range : freeable) freeable_bytes += range.length;
+      if (freeable_bytes < missing_bytes) co_return std::unexpected(deferred_zeros.error());
+    }
+    EVAC_CO_TRY(co_await copy_ranges(source, *target.volume, freeable));
+    deferred_zeros = co_await copy_blocks(source, *target.volume, ranges, progress, copied_blocks);
+  }
+  const ChangedRanges zeros = EVAC_CO_TRY(std::move(deferred_zeros));
+  if (!defers_zeros) co_return {};
+  // The next volume of a group can need the space of this one's earlier changes.
+  *remaining_zeros = subtract_ranges(zeros, target_changes);
+  co_return co_await copy_ranges(source, *target.volume, subtract_ranges(zeros, *remaining_zeros));
 }
 
 Task<Result<void>> finish_transfer(VolumeClient& client, const TransferTarget& target,

@@ -19,13 +19,10 @@ bool is_all_zeros(std::span<const std::byte> bytes);
 /// Divides `bytes`, which start at a block, into runs of blocks with and without data.
 ChangedRanges split_by_zeros(std::span<const std::byte> bytes);
 
-enum class CopiedBlocks : uint8_t { all, zeros };
-
 /// Makes the `ranges` of `target` equal to those of `source`, with many requests in progress.
 /// Blocks of zeros take no space in `target`. `progress` can be empty.
 Task<Result<void>> copy_ranges(Volume& source, Volume& target, const ChangedRanges& ranges,
-                               const TransferProgress& progress = {},
-                               CopiedBlocks copied_blocks = CopiedBlocks::all);
+                               const TransferProgress& progress = {});
 
 /// A partial volume, and the only handle that can write to it.
 struct TransferTarget {
@@ -50,10 +47,15 @@ Task<Result<TransferTarget>> begin_creating_transfer(VolumeClient& client,
                                                      VolumeTransfer transfer);
 /// Makes `target` equal to `source`. Both have the snapshot `base`; if that is zero, all of
 /// their data differs. Only `source_changes`, and the target's own changes, are copied. If
-/// the cluster is full, it frees the space of the target's changes.
+/// the cluster is full, it frees those changes of the target that are zeros in `source`.
+///
+/// A revert to `base` needs new space for each zeroed block. With `base` and `remaining_zeros`, it
+/// therefore frees those changes only if all data then fits, and leaves other zeroings to the
+/// caller.
 Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
                                 const ChangedRanges& source_changes, const TransferTarget& target,
-                                Uuid base, const TransferProgress& progress = {});
+                                Uuid base, const TransferProgress& progress = {},
+                                ChangedRanges* remaining_zeros = nullptr);
 /// Closes the handle, and makes the volume complete. If the copy has failed, it returns that
 /// `copy_result`, and the volume stays partial, without an owner. FinishTransferRequest describes
 /// `snapshot`.

@@ -130,8 +130,14 @@ class MirrorPull {
       const bool has_last = find_snapshot(remote_.volumes[index], last) != nullptr;
       EVAC_CO_TRY(co_await holders_[index].hold_only(snapshot.uuid, has_last ? last : base));
     }
+    std::vector<ChangedRanges> zeros(copies.size());
     for (size_t index = 0; index < copies.size(); ++index) {
-      EVAC_CO_TRY(co_await copy_volume(copies[index], targets_[index]));
+      EVAC_CO_TRY(co_await copy_volume(copies[index], targets_[index], zeros[index]));
+    }
+    for (size_t index = 0; index < copies.size(); ++index) {
+      // Ranges of zeros read no source.
+      Volume& volume = *targets_[index].volume;
+      EVAC_CO_TRY(co_await copy_ranges(volume, volume, zeros[index]));
     }
     for (const TransferTarget& target : targets_) co_await target.volume->close();
     EVAC_CO_TRY(co_await client_.get_controllers().call(request, kPullCompletionTimeout));
@@ -170,7 +176,8 @@ class MirrorPull {
     co_return {};
   }
 
-  Task<Result<void>> copy_volume(const PlannedCopy& planned, const TransferTarget& target) {
+  Task<Result<void>> copy_volume(const PlannedCopy& planned, const TransferTarget& target,
+                                 ChangedRanges& remaining_zeros) {
     const size_t index = planned.volume_index;
     const SnapshotRecord& snapshot = planned.snapshot;
     const VolumeRecord& copy = local_.volumes[index];
@@ -190,10 +197,12 @@ class MirrorPull {
     };
     TaskScope reporter;
     reporter.spawn(report_periodically());
-    co_return co_await copy_changes(client_, *source, changes, target, planned.base,
-                                    [&](uint64_t copied_bytes, uint64_t total_bytes) {
-                                      remaining_bytes = total_bytes - copied_bytes;
-                                    });
+    co_return co_await copy_changes(
+        client_, *source, changes, target, planned.base,
+        [&](uint64_t copied_bytes, uint64_t total_bytes) {
+          remaining_bytes = total_bytes - copied_bytes;
+        },
+        &remaining_zeros);
   }
 
   Task<Result<void>> report_progress(size_t index, uint64_t remaining_bytes,
