@@ -11,3 +11,8 @@
 **Test.** `test_forced_promotion_omits_a_member_that_has_returned_to_the_group`.
 
 **Cost.** None. The member keeps its earlier snapshot, which can be cloned.
+
+## The group went back instead
+
+Another tester (a model) kept the snapshot from before the volume left. `mirror start` took it as the common one, so the secondary rewrote the other members to it, and a forced promotion lost their later snapshots.
+A set now counts as common only if no member has a later last snapshot that the source has and has not superseded. The mirror is then `failing` until the group's next snapshot. The same test covers that with `has_common_snapshot`.

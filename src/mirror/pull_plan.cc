@@ -16,6 +16,14 @@ bool has_member(const SnapshotSet& set, const std::function<bool(size_t)>& predi
   return std::ranges::any_of(std::views::iota(size_t{0}, set.size()), predicate);
 }
 
+/// True if `copy` has a last snapshot after `snapshot` that `source` has not given up.
+bool has_later_last_snapshot(const VolumeRecord& source, const VolumeRecord& copy,
+                             const SnapshotRecord& snapshot) {
+  const Result<SnapshotRecord> last = find_ready_snapshot(source, copy.mirror.last_snapshot);
+  return last && !last->is_superseded && last->limit > snapshot.limit &&
+         find_ready_snapshot(copy, last->uuid);
+}
+
 /// The selection for one state of both clusters.
 class PullPlanner {
  public:
@@ -185,6 +193,7 @@ std::optional<SnapshotSet> find_common_set(std::span<const VolumeRecord> sources
       const Layer current_limit = (*current)[index].limit;
       return set[index].limit > current_limit ||
              (set[index].limit < current_limit && set[index].is_superseded) ||
+             has_later_last_snapshot(sources[index], copies[index], set[index]) ||
              !find_ready_snapshot(copies[index], set[index].uuid);
     };
     if (!has_member(set, is_excluded)) return set;

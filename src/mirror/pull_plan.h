@@ -11,7 +11,7 @@ namespace evac {
 /// that is not superseded. The contents of other volumes are those that their role names.
 std::optional<SnapshotSet> find_current_set(std::span<const VolumeRecord> sources);
 /// Returns the newest set from which the current set of `sources` descends, and which is also ready
-/// on `copies`.
+/// on `copies`. Returns none that would take a copy back from a snapshot that its source keeps.
 std::optional<SnapshotSet> find_common_set(std::span<const VolumeRecord> sources,
                                            std::span<const VolumeRecord> copies);
 

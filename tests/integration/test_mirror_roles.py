@@ -160,7 +160,8 @@ def test_revert_that_does_not_fit_can_be_undone(start_cluster):
     assert_contents(cluster.connect("scans"), contents)
 
 
-def test_forced_promotion_omits_a_member_that_has_returned_to_the_group(sites):
+@pytest.mark.parametrize("has_common_snapshot", [False, True])
+def test_forced_promotion_omits_a_member_that_has_returned_to_the_group(sites, has_common_snapshot):
     first, second = sites
 
     def restart_mirror():
@@ -177,10 +178,15 @@ def test_forced_promotion_omits_a_member_that_has_returned_to_the_group(sites):
     wait_for_pull(second, "db", "tuesday")
     wait_until(lambda: not first.run_json("snapshot", "list", "data")[0]["holds"]
                and not first.run_json("snapshot", "list", "index")[0]["holds"], "the release")
-    first.run("snapshot", "delete", "db/monday")
+    if not has_common_snapshot:
+        first.run("snapshot", "delete", "db/monday")
     first.run("volume", "restore", "log")
     restart_mirror()
-    assert second.run_json("mirror", "promote", "db", "--force")["omitted_volumes"] == ["log"]
+    if has_common_snapshot:
+        wait_until(lambda: "does not go back" in str(get_mirror(second, "data")["last_error"]),
+                   "a refused pull")
+    result = second.run_json("mirror", "promote", "db", "--force")
+    assert (result["snapshot"], result["omitted_volumes"]) == ("tuesday", ["log"])
 
 
 @pytest.mark.parametrize("is_source_lost", [False, True])
@@ -205,3 +211,46 @@ def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster, is_source_l
         wait_for_pull(second, "scans", result["reverted_snapshot"])
     second.run("mirror", "promote", "scans", "--force")
     assert_contents(second.connect("scans"), contents)
+
+
+@pytest.mark.parametrize("zeroes_failed_pull", [False, True])
+def test_secondary_is_promoted_after_a_zeroing_pull_that_does_not_fit(
+    start_cluster, zeroes_failed_pull
+):
+    first, second = start_cluster(**SITE_OPTIONS, disk_size="256MiB"), start_cluster(**SITE_OPTIONS)
+    contents = create_filled_volume(first, "scans", 40 * MIB)
+    start_mirror(first, second, "scans", "complete")
+
+    def pull_until_failure(name, blocks, trimmed_blocks):
+        change_volume(first, "scans", contents, blocks, trimmed_blocks)
+        first.run("snapshot", "create", f"scans/{name}")
+
+        def has_failed():
+            holds = {row["name"]: row["holds"] for row in first.run_json("snapshot", "list")}
+            return holds[name] and not second.run_json("volume", "show", "scans")["owner"]
+
+        wait_until(has_failed, f"the end of the pull of {name}")
+        wait_until(lambda: "full" in str(get_mirror(second, "scans")["last_error"]), "its error")
+
+    if zeroes_failed_pull:
+        pull_until_failure("rewritten", list(range(640)), ())
+    pull_until_failure("zeroed", list(range(96, 640)), tuple(range(96)))
+    first.stop_all()
+    second.run("mirror", "promote", "scans", "--force")
+    assert_contents(second.connect("scans"), contents)
+
+
+def test_group_is_promoted_after_a_pull_has_zeroed_one_volume_and_failed_at_the_next(start_cluster):
+    first, second = start_cluster(**SITE_OPTIONS, disk_size="256MiB"), start_cluster(**SITE_OPTIONS)
+    contents = {name: create_filled_volume(first, name, size * MIB)
+                for name, size in (("data", 6), ("log", 34))}
+    first.run("group", "create", "db", *contents)
+    start_mirror(first, second, "db", "complete")
+    change_volume(first, "data", contents["data"], [], tuple(range(96)))
+    change_volume(first, "log", contents["log"], list(range(544)))
+    first.run("snapshot", "create", "db/zeroed")
+    wait_until(lambda: "full" in str(get_mirror(second, "db")["last_error"]), "a failed pull")
+    first.stop_all()
+    second.run("mirror", "promote", "db", "--force")
+    for name, expected in contents.items():
+        assert_contents(second.connect(name), expected)
