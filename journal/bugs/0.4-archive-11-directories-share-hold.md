@@ -12,6 +12,15 @@ A mirror with the same certificate stopped for good, and the command of 0.4 coul
 **Fix.** It can also use `LABEL@NAME`, and a backup labels its hold with the hash of its directory. No name contains `@`. A plain prefix would have let `vault` release the holds of `vault-2`.
 Against a controller of 0.4, it uses the former name. A first version also moved the former hold, but a tester found that it took a mirror's, so the operator releases it.
 
-**Cost.** A certificate can keep eight snapshots of a volume instead of two. A job that changes its directory must release the former hold, or is refused at the fifth. Mirrors keep the plain name, so two secondaries still need two certificates.
+**Cost.** A certificate can keep eight snapshots of a volume instead of two. Mirrors keep the plain name, so two secondaries still need two certificates.
 
 **Test.** `test_reader_certificate_keeps_one_base_for_each_directory`.
+
+## Two regressions of this fix
+
+A tester of the fixes (a model) found both on real processes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A job with a new directory each week was refused at the fifth. | Nothing released the holds of the former directories. | A fourth directory releases the hold of the oldest base, and warns. That leaves one for a mirror. The command does it, because the controller cannot tell a backup's hold from one that must stay. | `test_reader_certificate_backs_up_to_ever_new_directories` |
+| Beside controllers of 0.4, one backup in four failed. | An upgraded controller offered labels, and one of 0.4 was the first to answer the hold. | After that refusal, the command asks each controller in turn. Using the plain name instead could take a mirror's hold. | `SnapshotHolderTest` |

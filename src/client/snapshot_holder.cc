@@ -1,8 +1,29 @@
 #include "client/snapshot_holder.h"
 
+#include "map/hold_name.h"
 #include "protocol/snapshot_messages.h"
 
 namespace evac {
+namespace {
+
+constexpr Duration kSingleControllerTimeout = 10s;
+
+/// A controller of release 0.4 refuses a hold with a label, and can be the first to answer.
+Task<Result<EmptyResponse>> send_hold_request(ControllerClient& controllers,
+                                              HoldSnapshotsRequest request) {
+  Result<EmptyResponse> result = co_await controllers.call(request);
+  if (result || result.error().code != ErrorCode::permission_denied ||
+      request.hold.find(kHoldLabelSeparator) == std::string::npos) {
+    co_return result;
+  }
+  for (RpcClient* controller : controllers.get_connections()) {
+    if (co_await run_with_timeout(kSingleControllerTimeout, controller->call(request)))
+      co_return EmptyResponse{};
+  }
+  co_return result;
+}
+
+}  // namespace
 
 SnapshotHolder::SnapshotHolder(ControllerClient& controllers, const VolumeRecord& volume,
                                std::string hold)
@@ -26,8 +47,7 @@ Task<Result<void>> SnapshotHolder::release_all() {
 }
 
 Task<Result<void>> SnapshotHolder::change_hold(Uuid snapshot, bool is_release) {
-  EVAC_CO_TRY(
-      co_await controllers_.call(HoldSnapshotsRequest{{{volume_, snapshot}}, hold_, is_release}));
+  EVAC_CO_TRY(co_await send_hold_request(controllers_, {{{volume_, snapshot}}, hold_, is_release}));
   if (is_release) {
     held_snapshots_.erase(snapshot);
   } else {

@@ -241,6 +241,24 @@ def test_reader_certificate_keeps_one_base_for_each_directory(start_cluster, tmp
     assert list_holds() == [["vault", weekly], [daily], []]
 
 
+def test_reader_certificate_backs_up_to_ever_new_directories(start_cluster, tmp_path):
+    cluster = start_cluster(tls=True)
+    cluster.create_volume("scans", MIB)
+    cluster.run("certificates", "issue", "reader", "vault", "--volume", "scans")
+    reader = Cluster(cluster.directory / "certificates" / "vault")
+    for index in range(5):
+        cluster.run("snapshot", "create", f"scans/s{index}")
+        result = reader.run("backup", "create", f"scans/s{index}", "--directory",
+                            tmp_path / f"week-{index}")
+        assert ("released the hold" in result.stderr) == (index >= 3)
+    assert [len(row["holds"]) for row in reader.run_json("snapshot", "list")] == [0, 0, 1, 1, 1]
+    # A mirror's hold still fits, and no backup releases it or that of another certificate.
+    reader.run("snapshot", "hold", "scans/s0", "vault")
+    cluster.run("snapshot", "hold", "scans/s0", "backup-01234567@other")
+    back_up(reader, "scans/s4", tmp_path / "monthly")
+    assert [len(row["holds"]) for row in reader.run_json("snapshot", "list")] == [2, 0, 0, 1, 2]
+
+
 def test_full_backup_of_an_earlier_snapshot_starts_a_new_chain(cluster, tmp_path):
     create_history(cluster, "scans")
     options = ["--directory", tmp_path / "backups"]

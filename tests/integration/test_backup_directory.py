@@ -7,6 +7,7 @@ from pathlib import Path
 from harness.cluster import MIB, Cluster
 from harness.polling import wait_until
 from harness.programs import COMMAND_TIMEOUT
+from mirror_sites import SITE_OPTIONS, start_mirror
 from snapshot_data import get_error
 from test_backup import back_up, create_history
 from volume_data import assert_contents, create_filled_volume
@@ -112,6 +113,24 @@ def test_full_backup_of_another_volume_of_the_same_name_ends_no_chain(module_clu
     create_history(module_cluster, "twin")
     back_up(module_cluster, "twin/s0", tmp_path)
     assert back_up(module_cluster, "first-twin/s1", tmp_path)["base_uuid"] == first["uuid"]
+
+
+def test_full_backup_at_the_other_site_ends_the_chain(start_cluster, tmp_path):
+    first, second = start_cluster(**SITE_OPTIONS), start_cluster(**SITE_OPTIONS)
+    directory = tmp_path / "backups"
+    create_filled_volume(first, "scans", MIB)
+    start_mirror(first, second, "scans", "monday")
+    back_up(first, "scans/monday", directory)
+    first.run("mirror", "demote", "scans")
+    second.run("mirror", "promote", "scans")
+    second.run("snapshot", "create", "scans/tuesday")
+    back_up(second, "scans/tuesday", directory, "--full")
+    first.run("mirror", "promote", "scans", "--force")
+    backups = []
+    for name in ("wednesday", "thursday"):
+        first.run("snapshot", "create", f"scans/{name}")
+        backups.append(back_up(first, f"scans/{name}", directory))
+    assert [backup["base_uuid"] for backup in backups] == [None, backups[0]["uuid"]]
 
 
 def test_release_of_an_absent_hold_fails(module_cluster):

@@ -16,8 +16,6 @@ namespace {
 
 /// An incremental transfer holds its base and its snapshot.
 constexpr size_t kRestrictedHoldsPerVolume = 2;
-/// For example, a mirror and three backup directories.
-constexpr size_t kRestrictedHoldNamesPerVolume = 4;
 
 std::string get_required_hold(const RpcPeer& peer) {
   return is_restricted(peer.identity) ? peer.identity->name : "";

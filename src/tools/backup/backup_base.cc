@@ -20,6 +20,10 @@ Result<std::vector<BackupManifest>> list_full_backups(const std::filesystem::pat
 
 }  // namespace
 
+bool may_belong_to_mirror(const BackupManifest& backup, const VolumeRecord& volume) {
+  return !volume.mirror.target.empty() && backup.volume == volume.name;
+}
+
 Result<uint64_t> find_chain_generation(const std::filesystem::path& directory,
                                        const std::function<bool(const BackupManifest&)>& filter) {
   uint64_t generation = 0;
@@ -45,7 +49,8 @@ Result<BackupBase> choose_backup_base(const std::filesystem::path& directory,
     const bool has_same_volume = id != Uuid()
                                      ? id == volume.creation_id || id == root.volume_creation_id
                                      : full.volume == volume.name || full.volume == root.volume;
-    const bool is_relevant = limit ? *limit <= candidates.back().limit : has_same_volume;
+    const bool is_relevant = limit ? *limit <= candidates.back().limit
+                                   : has_same_volume || may_belong_to_mirror(full, volume);
     if (!is_relevant || full.uuid == root.uuid) return false;
     const uint64_t root_generation = root.chain_generation.value_or(0);
     if (full.chain_generation && *full.chain_generation != root_generation)

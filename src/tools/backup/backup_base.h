@@ -19,6 +19,9 @@ struct BackupBase {
   std::vector<std::string> warnings;
 };
 
+/// True if `backup` can be of the mirror of `volume`, which has another creation id.
+bool may_belong_to_mirror(const BackupManifest& backup, const VolumeRecord& volume);
+
 /// Returns the highest BackupManifest::chain_generation in `directory`, or 0. A `filter` selects
 /// the backups.
 Result<uint64_t> find_chain_generation(

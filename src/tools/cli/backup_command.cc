@@ -15,6 +15,8 @@
 namespace evac {
 namespace {
 
+constexpr std::string_view kBackupHoldPrefix = "backup-";
+
 struct BackupOptions {
   SnapshotPath source;
   std::string directory;
@@ -40,11 +42,39 @@ Task<std::optional<BackupManifest>> find_intact_backup(std::filesystem::path pat
 std::string make_hold_name(const FoundSnapshot& found, const std::string& directory) {
   std::error_code absence;
   std::string label = fmt::format(
-      "backup-{:08x}",
+      "{}{:08x}", kBackupHoldPrefix,
       compute_crc32c(to_bytes(std::filesystem::canonical(directory, absence).string())));
   if (found.required_hold.empty()) return label;
   return found.allows_hold_labels ? label + kHoldLabelSeparator + found.required_hold
                                   : found.required_hold;
+}
+
+/// A restricted certificate has few holds, and a mirror needs one. Makes room for `hold` by
+/// releasing those of the other directories whose bases are the oldest.
+Task<Result<void>> release_excess_holds(ControllerClient& controllers, const FoundSnapshot& found,
+                                        const std::string& hold) {
+  if (hold.find(kHoldLabelSeparator) == std::string::npos) co_return {};
+  std::vector<std::string> other_holds;
+  for (const SnapshotRecord& snapshot : found.volume.snapshots.records) {
+    for (const std::string& other : snapshot.holds) {
+      if (other == hold) co_return {};
+      if (other.size() != hold.size() || !other.starts_with(kBackupHoldPrefix) ||
+          remove_hold_label(other) != found.required_hold) {
+        continue;
+      }
+      std::erase(other_holds, other);
+      other_holds.push_back(other);
+    }
+  }
+  for (size_t index = 0; other_holds.size() - index + 2 > kRestrictedHoldNamesPerVolume; ++index) {
+    SnapshotHolder holder(controllers, found.volume, other_holds[index]);
+    EVAC_CO_TRY(co_await holder.release_all());
+    print_diagnostic(
+        "evac: warning: released the hold {} of another directory, whose next backup can be a full "
+        "one\n",
+        other_holds[index]);
+  }
+  co_return {};
 }
 
 /// Other commands can wait with holds of the same name, so those stay unless the certificate has
@@ -96,6 +126,7 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
   std::optional<Uuid> base_uuid;
   uint64_t copied_bytes = 0;
   EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await release_excess_holds(client.get_controllers(), found, hold));
     SnapshotHolder holder(client.get_controllers(), found.volume, hold);
     const Uuid held_base = later_uuid.value_or(base.uuid.value_or(uuid));
     EVAC_CO_TRY(co_await holder.hold_only(uuid, held_base));
@@ -112,6 +143,7 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
         // Without `--full`, the generations of other volumes must not end this one's chain.
         const auto is_counted = [&](const BackupManifest& full) {
           return options.is_full || full.volume_creation_id == found.volume.creation_id ||
+                 may_belong_to_mirror(full, found.volume) ||
                  std::ranges::count(snapshots, full.uuid, &SnapshotRecord::uuid) > 0;
         };
         chain_generation = EVAC_CO_TRY(find_chain_generation(directory->get_path(), is_counted)) +
