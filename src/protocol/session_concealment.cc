@@ -25,15 +25,17 @@ VolumeRecord conceal_sessions(VolumeRecord volume, const std::optional<PeerIdent
   };
   const auto conceal = [](auto& id) { id = conceal_id(id); };
   SessionState& state = volume.sessions;
+  const bool is_writer_active =
+      volume.has_owner() || (state.activation && state.activation->token == state.last_writer);
   if (state.activation && is_foreign(state.activation->client)) {
     conceal(state.activation->id);
     conceal(state.activation->token);
   }
   if (state.last_writer != TokenId::none && is_foreign(state.last_owner)) {
     conceal(state.last_writer);
-    // A released session never uses the id again, and `volume export` compares it across the
-    // responses of controllers of release 0.4, which conceal nothing.
-    if (volume.has_owner() || state.activation) conceal(state.last_writer_activation);
+    // A released session never uses the id again, and `volume export` compares it across
+    // opens of other sessions, and across controllers of release 0.4, which conceal nothing.
+    if (is_writer_active) conceal(state.last_writer_activation);
   }
   if (is_foreign(state.last_owner)) std::ranges::for_each(state.owner_tokens, conceal);
   for (Standby& standby : state.standbys) {

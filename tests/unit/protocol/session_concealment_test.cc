@@ -35,6 +35,16 @@ TEST(SessionConcealmentTest, OtherCertificateLearnsNoIdThatActsOnTheWriter) {
   EXPECT_TRUE(is_eligible(reveal_token(seen, successor), successor));
 }
 
+TEST(SessionConcealmentTest, OpenOfAnotherSessionLeavesTheIdOfAReleasedWriter) {
+  VolumeRecord volume = make_owned_volume();
+  const PeerIdentity reader{kReaderRole, "backup"};
+  volume.owner.clear();
+  EXPECT_NE(conceal_sessions(volume, reader).sessions.last_writer_activation, kActivationId);
+  volume.sessions.activation.value().token = TokenId{1};
+  volume.sessions.activation.value().id = Uuid{1, 1};
+  EXPECT_EQ(conceal_sessions(volume, reader).sessions.last_writer_activation, kActivationId);
+}
+
 TEST(SessionConcealmentTest, OwnCertificateAndTrustedRolesSeeEverything) {
   const VolumeRecord volume = make_owned_volume();
   for (const PeerIdentity& receiver : {PeerIdentity{kClientRole, "db"}, {kGatewayRole, "g"}}) {
