@@ -70,4 +70,32 @@ Result<void> install_map_keys(const std::filesystem::path& certificate_directory
   return write_map_keys(etcd_credential_directory, keys);
 }
 
+Result<void> introduce_map_key(
+    const std::filesystem::path& certificate_directory,
+    const std::vector<std::filesystem::path>& etcd_credential_directories) {
+  const std::filesystem::path authorities = certificate_directory / kAuthoritiesName;
+  // The new authorities of a rotation would lack the key, and retiring the former ones would lose
+  // it.
+  if (std::error_code error;
+      !std::filesystem::exists(authorities, error) ||
+      std::filesystem::exists(certificate_directory / kOtherAuthoritiesName, error)) {
+    return {};
+  }
+  const MapKeys keys = EVAC_TRY(read_map_keys(authorities));
+  std::vector<std::filesystem::path> keyless_directories;
+  for (const std::filesystem::path& directory : etcd_credential_directories) {
+    const MapKeys installed = EVAC_TRY(read_map_keys(directory));
+    if (installed == MapKeys()) {
+      keyless_directories.push_back(directory);
+    } else if (installed != keys) {
+      return {};
+    }
+  }
+  if (keys == MapKeys()) EVAC_TRY(create_map_keys(authorities, std::nullopt));
+  for (const std::filesystem::path& directory : keyless_directories) {
+    EVAC_TRY(install_map_keys(certificate_directory, directory));
+  }
+  return {};
+}
+
 }  // namespace evac

@@ -34,4 +34,11 @@ Result<void> create_map_keys(const std::filesystem::path& directory,
 Result<void> install_map_keys(const std::filesystem::path& certificate_directory,
                               const std::filesystem::path& etcd_credential_directory);
 
+/// Creates and installs the first key of a certificate directory from before release 0.4, or
+/// completes that. `etcd_credential_directories` are those of all controllers, none of which may
+/// run. Does nothing during a rotation, or if one of them has other keys.
+Result<void> introduce_map_key(
+    const std::filesystem::path& certificate_directory,
+    const std::vector<std::filesystem::path>& etcd_credential_directories);
+
 }  // namespace evac

@@ -3,7 +3,14 @@
 import json
 import shutil
 
+import pytest
+
 from harness.polling import wait_until
+from upgrade_steps import use_previous_release
+
+
+class PlaintextName(Exception):
+    pass
 
 
 def start_small_cluster(start_cluster):
@@ -34,6 +41,41 @@ def list_volume_names(cluster):
     return {volume["name"] for volume in cluster.run_json("volume", "list")}
 
 
+def start_cluster_of_0_3(start_cluster):
+    with use_previous_release():
+        cluster = start_small_cluster(start_cluster)
+        cluster.run("volume", "create", "scans", "--size", "1MiB")
+        cluster.stop_all()
+    return cluster
+
+
+@pytest.mark.xfail(raises=PlaintextName, strict=True, reason="only the operator can install a key")
+def test_upgrade_without_the_certificate_directory_encrypts_the_map(start_cluster):
+    cluster = start_cluster_of_0_3(start_cluster)
+    # Like systemd on the machines of a fleet, this adds nothing to existing credentials.
+    for name in (*cluster.list_process_names("etcd"), "controller-0"):
+        cluster.start_process(name)
+    cluster.start_all()
+    cluster.run("upgrade", "finish")
+    cluster.run("volume", "create", "oncology-scans", "--size", "1MiB")
+    if is_in_etcd_log(cluster, "oncology-scans"):
+        raise PlaintextName
+
+
+def test_restart_introduces_the_key_of_a_cluster_of_0_3(start_cluster):
+    cluster = start_cluster_of_0_3(start_cluster)
+    cluster.start_all()
+    cluster.run("upgrade", "finish")
+    cluster.run("volume", "create", "oncology-scans", "--size", "1MiB")
+    assert not is_in_etcd_log(cluster, "oncology-scans")
+    # A crash during the installation leaves this.
+    cluster.stop_all()
+    (cluster.directory / "certificates" / "controller-1" / "etcd" / "map-keys").unlink()
+    cluster.start_all()
+    cluster.kill_processes("controller-0", "controller-2")
+    assert list_volume_names(cluster) == {"scans", "oncology-scans"}
+
+
 def test_rotations_introduce_and_replace_the_key(start_cluster):
     cluster = start_small_cluster(start_cluster)
     # This yields the certificate directory and the plaintext map of an earlier release.
@@ -43,12 +85,15 @@ def test_rotations_introduce_and_replace_the_key(start_cluster):
     for path in cluster.directory.glob("etcd-*/*"):
         if path.is_dir():
             shutil.rmtree(path)
+    # Outside a rotation, `cluster up` would add a key.
+    cluster.run("certificates", "rotate", "trust", "--force")
     cluster.run("cluster", "up", expected_status=1)
     cluster.run("map", "reconcile")
     cluster.start_all()
     names = set()
     for index, step in enumerate(["trust", "reissue", "retire"] * 2):
-        cluster.run("certificates", "rotate", step, "--force")
+        if index > 0:
+            cluster.run("certificates", "rotate", step, "--force")
         restart_cluster(cluster)
         names.add(name := f"created-in-step-{index}")
         cluster.run("volume", "create", name, "--size", "1MiB")

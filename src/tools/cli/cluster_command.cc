@@ -4,7 +4,10 @@
 
 #include <map>
 
+#include "config/credentials.h"
+#include "config/map_key_file.h"
 #include "config/text_file.h"
+#include "protocol/access.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 #include "tools/local_cluster/cluster_startup.h"
@@ -109,6 +112,17 @@ Result<ClientConfig> prepare_start(const ClusterLayout& layout,
   return load_client_config(layout.get_directory());
 }
 
+/// A running controller could not read what the others would encrypt.
+Result<void> add_missing_map_key(const ClusterLayout& layout) {
+  std::vector<fs::path> directories;
+  for (const LocalProcess& process : layout.get_processes()) {
+    if (process.role != kControllerRole) continue;
+    if (find_process_id(process)) return {};
+    directories.push_back(layout.get_certificate_directory() / process.name / kEtcdCredentialsName);
+  }
+  return introduce_map_key(layout.get_certificate_directory(), directories);
+}
+
 struct StartOutcome {
   size_t started_count = 0;
   bool is_upgrade_pending = false;
@@ -120,6 +134,7 @@ Result<StartOutcome> start_stopped_processes(const ClusterLayout& layout, bool i
   std::ranges::copy_if(layout.get_processes(), std::back_inserter(stopped),
                        [](const LocalProcess& process) { return !find_process_id(process); });
   ClusterSession session(EVAC_TRY(prepare_start(layout, stopped)));
+  EVAC_TRY(add_missing_map_key(layout));
   Result<void> status = start_processes(session, stopped);
   if (status) status = wait_until_serving(session, layout);
   if (status && is_new) status = check_new_disks(session, layout);
