@@ -163,7 +163,7 @@ probably because qemu had not opened its volume after 2 s. The script now waits 
 - `test_finish_refuses_unreadable_disks_unless_forced` failed once in CI: one status had "5 failed", and the next "5 running". Each controller gets the servers' reports separately, and `status` takes the first answer.
   A controller that still sees running checks makes `upgrade finish` wait, so the product is right. That test, and the one with an absent server, now make the same assertion on the status that they have awaited.
   A model that did not write the change found it slightly weaker: no second status is sampled, so a check that really went back to running would pass.
-- `test_forced_promotion_undoes_a_pull_and_failback_keeps_divergent_writes` failed once in CI, because both demotions were in one second and the copy got the documented suffix `-2`. It now compares the UUIDs instead of the names.
+- `test_forced_promotion_undoes_a_pull_and_failback_keeps_divergent_writes` failed once in CI, because both demotions were in one second and the copy got the documented suffix `-2`. It now compares the UUIDs, and requires the source's name with at most that suffix.
 - `controller_restart_evicts_idle_polled_owner.py` went with the [fix of client-3](bugs/0.4-connectors-17-client-3-polled-owner.md). `RunningWriterTest.IdlePolledOwnerOutlastsARestartOfAllControllers` replaces it.
 - `open_bugs.txt` lost that script, and those of journal-5 and of release 0.3's tenants-5. Those two bugs are open; their scripts force no race, so they are in `open_bugs_outside_ci.txt`.
 - `test_crashed_cluster_of_0_4_opens_with_snapshots_and_unreplayed_logs` started a drain, but in five of six runs that had ended before the crash. It now pauses an open move, and also reads everything again after the drain.
@@ -187,3 +187,7 @@ No further test compares the names of two snapshots that can be from one second.
 | The planted bugs `salvage_keeps_snapshots` and `barrier_ends_activation` | The test of the first passes without the rule, and the first failed seed of the second showed only the read timeout in a burst. Each now names an existing test that fails. | No |
 | The planted bug `refused_token_reads_like_a_reader` | A new condition had made its pattern harmless to its test. It now removes that condition, and the former pattern has a new test. | No |
 - The tests of `test_cluster_images.py` have their own ports and runtime directories, because [concurrent clones reached each other](bugs/0.4-ci-clones-of-an-image.md). No assertion changed.
+- `test_guide_recovers_from_ransomware_and_the_loss_of_a_site` did not kill `certificates issue`, the listings or `backup verify`, and a command could end before its kill. It now kills every command, and asserts that. It also checks the backup of the encrypted data and after the disaster, the locked snapshot on both sites, `before-revert` and `backup restore`.
+- `test_rotations_introduce_and_replace_the_key` takes its first step before `cluster up`, which now [adds a missing key](bugs/0.4-tenants-16-25-26-certificate-commands.md) outside a rotation. Its assertions are the same.
+- `test_forced_promotion_omits_a_member_that_has_returned_to_the_group` also runs with the earlier snapshot kept, and checks the promoted snapshot.
+- `zeroing_pull_blocks_promotion.py` passed after [the fix](bugs/0.4-ttools-3-4-failed-transfer-trims-changes.md), and now shows the case of a group that remains.

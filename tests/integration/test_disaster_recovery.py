@@ -1,9 +1,11 @@
 """The procedures of docs/guide/backup.md, with its commands as printed and shorter periods."""
 
+import fcntl
 import json
 import os
 import re
 import shlex
+import signal
 import subprocess
 from pathlib import Path
 
@@ -22,7 +24,14 @@ SCALED_PERIODS = {"--every 1d --keep 30d --lock 14d": "--every 6s --keep 15m --l
                   "--every 1m --keep 1h": "--every 2s --keep 2m"}
 BLOCK_COUNT = 16
 # The exit status is 1 if a killed run has already completed the change.
-REPETITION_ERRORS = ("is already a primary", "is already a secondary", "is not among the fenced")
+REPETITION_ERRORS = ("is already a primary", "is already a secondary", "is not among the fenced",
+                     "already exists")
+KILLING_FUNCTION = """evac() {
+  local status=0
+  timeout -sKILL 0.2 evac "$@" >full-pipe || status=$?
+  [ $status = 137 ] && command evac "$@"
+}
+"""
 
 
 def list_commands(heading):
@@ -38,9 +47,11 @@ def list_commands(heading):
 class Procedures:
     """Runs the guide's commands on two sites, and checks what each of them would give."""
 
-    def __init__(self, first, second, directory, kills_commands):
+    def __init__(self, first, second, full_pipe, kills_commands):
         self.first, self.second = first, second
-        self.directory = directory
+        self.full_pipe = full_pipe
+        self.directory = directory = full_pipe.parent
+        self.backup_path = None
         self.kills_commands = kills_commands
         self.placeholders = {
             "/etc/evacstore/site-a.toml": first.directory / "certificates/site-b/client.toml",
@@ -56,9 +67,11 @@ class Procedures:
     def run_command(self, site, command):
         command = command.replace("pki", str(site.directory / "certificates"))
         arguments = shlex.split(self.fill_placeholders(command), comments=True)[1:]
-        was_killed = self.kills_commands and self.kill_at_first_effect(site, arguments)
+        if self.kills_commands:
+            self.kill_at_first_effect(site, arguments)
         result = site.run(*arguments, expected_status=None)
-        is_repeated = was_killed and any(error in result.stderr for error in REPETITION_ERRORS)
+        is_repeated = self.kills_commands and any(
+            error in result.stderr for error in REPETITION_ERRORS)
         assert result.returncode == 0 or is_repeated, (command, result.stderr)
 
     def run_commands(self, heading, *sites):
@@ -66,43 +79,64 @@ class Procedures:
         for site, command in zip(sites, list_commands(heading), strict=True):
             self.run_command(site, command)
 
-    @staticmethod
-    def kill_at_first_effect(site, arguments):
-        """Returns False for a command that changes no volume. Slow disks delay its second step."""
-        if arguments[0] == "certificates" or {"list", "status"} & set(arguments):
-            return False
-
-        def describe_volume():
-            volumes = site.run("volume", "show", "scans", "--json", expected_status=None).stdout
+    def kill_at_first_effect(self, site, arguments):
+        """Slow disks delay the command's second step, and the full pipe prevents its exit."""
+        def describe_site():
+            volume = site.run("volume", "show", "scans", "--json", expected_status=None).stdout
             fields = ("partial", "fenced_owners")
-            return ([json.loads(volumes or "{}").get(field) for field in fields],
+            return ([json.loads(volume or "{}").get(field) for field in fields],
+                    [row["name"] for row in site.run_json("volume", "list")],
                     [row["role"] for row in site.run_json("mirror", "status")],
-                    [row["name"] for row in site.run_json("snapshot", "policy", "list")])
+                    [row["name"] for row in site.run_json("snapshot", "policy", "list")],
+                    sorted(os.listdir(site.directory / "certificates")))
 
-        initial_state = describe_volume()
+        is_read_only = bool({"list", "status"} & set(arguments))
+        initial_state = describe_site()
         set_disk_latency(site, "200ms")
-        with subprocess.Popen(site.make_command(*arguments)) as process:
-            wait_until(lambda: process.poll() is not None or describe_volume() != initial_state,
-                       f"the first effect of {arguments}", interval=0.01)
-            process.kill()
+        with self.full_pipe.open("wb") as output, subprocess.Popen(
+            site.make_command(*arguments), stdout=output
+        ) as process:
+            try:
+                wait_until(lambda: describe_site() != initial_state or is_read_only
+                           or process.poll() is not None,
+                           f"the first effect of {arguments}", interval=0.01)
+            finally:
+                process.kill()
+        assert process.returncode == -signal.SIGKILL, arguments
         set_disk_latency(site, "0")
-        return True
 
     def assert_backup(self, expected):
-        """Runs the daily job with the `reader` certificate, and converts its file with qemu-img."""
+        """Runs the daily job with the `reader` certificate, and checks its file."""
         job = re.search(r"Each day, on that host:\s+```sh\n(.*?)```", GUIDE, re.DOTALL)[1]
         environment = {"EVAC_CLUSTER": str(self.first.directory / "certificates" / "vault"),
                        "PATH": f"{self.directory}:{os.environ['PATH']}"}
-        script = self.fill_placeholders(job) + 'qemu-img convert -O raw "$file" scans.img'
+        script = self.fill_placeholders(job) + 'echo "$file"'
         if self.kills_commands:
             set_disk_latency(self.first, "200ms")
-            killed_script = script.replace("$(evac backup", "$(timeout -sKILL 0.2 evac backup")
-            run_program("bash", "-c", killed_script, expected_status=None,
-                        environment=environment, working_directory=self.directory)
+            script = KILLING_FUNCTION + script
+        result = run_program("bash", "-eo", "pipefail", "-c", script, environment=environment,
+                             working_directory=self.directory)
+        if self.kills_commands:
             set_disk_latency(self.first, "0")
-        run_program("bash", "-eo", "pipefail", "-c", script, environment=environment,
-                    working_directory=self.directory)
-        assert (self.directory / "scans.img").read_bytes() == expected
+        self.backup_path = result.stdout.splitlines()[-1]
+        self.assert_backup_file(expected)
+
+    def assert_backup_file(self, expected):
+        """Converts the last backup, which needs no cluster."""
+        image = self.directory / "scans.img"
+        run_program("qemu-img", "convert", "-O", "raw", self.backup_path, image)
+        assert image.read_bytes() == expected
+
+
+@pytest.fixture
+def full_pipe(tmp_path):
+    """A FIFO that blocks every writer."""
+    path = tmp_path / "full-pipe"
+    os.mkfifo(path)
+    descriptor = os.open(path, os.O_RDWR)
+    os.write(descriptor, bytes(fcntl.fcntl(descriptor, fcntl.F_GETPIPE_SZ)))
+    yield path
+    os.close(descriptor)
 
 
 def list_ready_snapshots(site):
@@ -140,18 +174,18 @@ def abandon_writer(site, contents, blocks):
 
 @pytest.mark.parametrize("kills_commands", [False, True])
 def test_guide_recovers_from_ransomware_and_the_loss_of_a_site(
-    start_cluster, tmp_path, kills_commands
+    start_cluster, tmp_path, full_pipe, kills_commands
 ):
     first, second = (start_cluster(tls=True, **SITE_OPTIONS) for _ in range(2))
     (tmp_path / "evac").symlink_to(first.binary.resolve())
-    guide = Procedures(first, second, tmp_path, kills_commands)
+    guide = Procedures(first, second, full_pipe, kills_commands)
     intact = create_filled_volume(first, "scans", BLOCK_COUNT * BLOCK_SIZE)
 
     issue, set_policy, _ = list_commands("Backups")
     for command in (issue, set_policy):
         guide.run_command(first, command)
     guide.run_commands("A second site", first, first, second, second, second)
-    second.run("certificates", "issue", "reader", "site-a", "--volume", "scans")
+    guide.run_command(second, list_commands("A second site")[0].replace("site-b", "site-a"))
     guide.placeholders["SNAPSHOT"] = wait_for_new_snapshot(first, "daily")
     assert_mirrored(first, second, intact)
     guide.assert_backup(intact)
@@ -160,8 +194,13 @@ def test_guide_recovers_from_ransomware_and_the_loss_of_a_site(
     guide.placeholders["OWNER"] = first.run_json("volume", "show", "scans")["owner"]
     wait_for_new_snapshot(first, "minutely")
     assert_mirrored(first, second, encrypted)
+    guide.assert_backup(encrypted)
+    for site in (first, second):
+        assert_contents(connect_snapshot(site, f"scans/{guide.placeholders['SNAPSHOT']}"), intact)
     guide.run_commands("After ransomware", first, first, first, first)
     del ransomware
+    kept = next(row["name"] for row in list_ready_snapshots(first) if "before-" in row["name"])
+    assert_contents(connect_snapshot(first, f"scans/{kept}"), encrypted)
     assert_contents(first.connect("scans"), intact)
     guide.assert_backup(intact)
     assert_mirrored(first, second, intact)
@@ -181,6 +220,7 @@ def test_guide_recovers_from_ransomware_and_the_loss_of_a_site(
     second.start_process("gateway-0")
     guide.run_commands("After a disaster", second)
     assert_contents(second.connect("scans"), mirrored)
+    guide.assert_backup_file(mirrored)
     latest = change_volume(second, "scans", mirrored, [4])
 
     first.start_all()
@@ -192,6 +232,7 @@ def test_guide_recovers_from_ransomware_and_the_loss_of_a_site(
     assert_contents(connect_snapshot(first, f"scans/{kept}"), diverged)
     wait_for_new_snapshot(second, "minutely")
     assert_mirrored(second, first, latest)
+    guide.run_command(first, "evac mirror status")
     guide.assert_backup(latest)
 
     latest = change_volume(second, "scans", latest, [5])
@@ -204,3 +245,5 @@ def test_guide_recovers_from_ransomware_and_the_loss_of_a_site(
     wait_for_new_snapshot(first, "minutely")
     assert_mirrored(first, second, latest)
     guide.assert_backup(latest)
+    guide.run_command(second, f"evac backup restore {guide.backup_path} restored")
+    assert_contents(second.connect("restored"), latest)

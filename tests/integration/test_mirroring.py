@@ -1,5 +1,7 @@
 """Asynchronous mirroring between two clusters, with promotion and failback."""
 
+import re
+
 import nbd
 import pytest
 
@@ -89,6 +91,7 @@ def test_forced_promotion_undoes_a_pull_and_failback_keeps_divergent_writes(star
     final = second.run_json("mirror", "demote", "scans")["snapshot"]
     copy = first.run_json("mirror", "promote", "scans")["snapshot"]
     # The copy's name gets a suffix if both demotions were in the same second.
+    assert re.fullmatch(re.escape(final) + r"(-\d+)?", copy)
     assert get_snapshot_uuid(first, copy) == get_snapshot_uuid(second, final)
     assert_contents(connect_snapshot(first, f"scans/{kept}"), diverged)
     latest = change_volume(first, "scans", latest, [9])
