@@ -191,3 +191,4 @@ No further test compares the names of two snapshots that can be from one second.
 - `test_rotations_introduce_and_replace_the_key` takes its first step before `cluster up`, which now [adds a missing key](bugs/0.4-tenants-16-25-26-certificate-commands.md) outside a rotation. Its assertions are the same.
 - `test_forced_promotion_omits_a_member_that_has_returned_to_the_group` also runs with the earlier snapshot kept, and checks the promoted snapshot.
 - `zeroing_pull_blocks_promotion.py` passed after [the fix](bugs/0.4-ttools-3-4-failed-transfer-trims-changes.md), and now shows the case of a group that remains.
+- `PullPlanTest.HolesBeyondTheLaterSnapshotNeedNoSpace` compares the ranges instead of their size, because [the pull now uses them](bugs/0.4-ttools-reverse-pull-reads-holes.md).

@@ -16,3 +16,9 @@
 
 Another tester (a model) kept the snapshot from before the volume left. `mirror start` took it as the common one, so the secondary rewrote the other members to it, and a forced promotion lost their later snapshots.
 A set now counts as common only if no member has a later last snapshot that the source has and has not superseded. The mirror is then `failing` until the group's next snapshot. The same test covers that with `has_common_snapshot`.
+
+## The member returned on the secondary
+
+That tester also deleted the volume on both sites, and restored it on the secondary, which needs no `mirror start`. The promotion mixed instants again.
+The comparison now also runs in the demotion that begins a forced promotion. It covers only members that have been secondaries, because the snapshot of each keeps all its contents.
+The test is `test_forced_promotion_omits_a_member_that_is_restored_on_the_secondary`.

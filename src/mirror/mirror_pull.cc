@@ -115,9 +115,9 @@ class MirrorPull {
         ChangedRanges allocation;
         if (snapshot.size_bytes > later->size_bytes)
           allocation = EVAC_CO_TRY(co_await list_source_changes(copy.name, snapshot, Uuid()));
-        required_bytes =
-            kReversePullSpaceFactor * count_reverse_bytes(*reverse_changes_, std::move(allocation),
-                                                          later->size_bytes, snapshot.size_bytes);
+        reverse_changes_ = mark_reverse_holes(*reverse_changes_, std::move(allocation),
+                                              later->size_bytes, snapshot.size_bytes);
+        required_bytes = kReversePullSpaceFactor * count_data_bytes(*reverse_changes_);
       }
       EVAC_CO_TRY(co_await open_target(copy, snapshot, required_bytes));
       request.members.push_back({{copy.id, targets_.back().record.transfer->token},

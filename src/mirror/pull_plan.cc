@@ -217,13 +217,13 @@ ChangedRanges reverse_changed_ranges(const ChangedRanges& changes, uint64_t late
   return ranges;
 }
 
-uint64_t count_reverse_bytes(const ChangedRanges& reverse_changes, ChangedRanges allocation,
-                             uint64_t later_size_bytes, uint64_t earlier_size_bytes) {
-  if (earlier_size_bytes <= later_size_bytes) return count_data_bytes(reverse_changes);
+ChangedRanges mark_reverse_holes(const ChangedRanges& reverse_changes, ChangedRanges allocation,
+                                 uint64_t later_size_bytes, uint64_t earlier_size_bytes) {
+  if (earlier_size_bytes <= later_size_bytes) return reverse_changes;
   std::erase_if(allocation, std::mem_fn(&ChangedRange::is_zero));
-  const ChangedRanges holes =
-      subtract_ranges({{later_size_bytes, earlier_size_bytes - later_size_bytes}}, allocation);
-  return count_data_bytes(subtract_ranges(reverse_changes, holes));
+  const ChangedRanges holes = subtract_ranges(
+      {{later_size_bytes, earlier_size_bytes - later_size_bytes, true}}, allocation);
+  return merge_changed_ranges(holes, reverse_changes, earlier_size_bytes);
 }
 
 std::vector<SnapshotRecord> list_missing_locks(const VolumeRecord& source, RetentionTime source_now,

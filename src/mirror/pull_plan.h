@@ -37,10 +37,10 @@ struct PullPlan {
 ChangedRanges reverse_changed_ranges(const ChangedRanges& changes, uint64_t later_size_bytes,
                                      uint64_t earlier_size_bytes);
 
-/// Returns the bytes of `reverse_changes`, without the holes of the earlier snapshot beyond the
-/// later one's size. `allocation` lists the changes of the earlier snapshot since no base.
-uint64_t count_reverse_bytes(const ChangedRanges& reverse_changes, ChangedRanges allocation,
-                             uint64_t later_size_bytes, uint64_t earlier_size_bytes);
+/// Returns `reverse_changes` with the holes of the earlier snapshot beyond the later one's size as
+/// zeros. `allocation` lists the changes of the earlier snapshot since no base.
+ChangedRanges mark_reverse_holes(const ChangedRanges& reverse_changes, ChangedRanges allocation,
+                                 uint64_t later_size_bytes, uint64_t earlier_size_bytes);
 
 /// Returns the snapshots of `source` whose locks outlast those of their copies.
 std::vector<SnapshotRecord> list_missing_locks(const VolumeRecord& source, RetentionTime source_now,

@@ -189,6 +189,22 @@ def test_forced_promotion_omits_a_member_that_has_returned_to_the_group(sites, h
     assert (result["snapshot"], result["omitted_volumes"]) == ("tuesday", ["log"])
 
 
+def test_forced_promotion_omits_a_member_that_is_restored_on_the_secondary(sites):
+    first, second = sites
+    for name in "data", "index", "log":
+        first.create_volume(name, MIB)
+    first.run("group", "create", "db", "data", "index", "log")
+    start_mirror(first, second, "db", "monday")
+    for site in sites:
+        site.run("volume", "delete", "log")
+    first.run("snapshot", "create", "db/tuesday")
+    wait_for_pull(second, "db", "tuesday")
+    second.run("volume", "restore", "log")
+    result = second.run_json("mirror", "promote", "db", "--force")
+    assert (result["snapshot"], result["omitted_volumes"]) == ("tuesday", ["log"])
+    assert list_snapshot_names(second, "log") == ["monday"]
+
+
 @pytest.mark.parametrize("is_source_lost", [False, True])
 def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster, is_source_lost):
     first, second = start_cluster(**SITE_OPTIONS, disk_size="128MiB"), start_cluster(**SITE_OPTIONS)

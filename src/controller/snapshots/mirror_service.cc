@@ -70,16 +70,22 @@ Result<void> make_secondary(VolumeRecord& volume, const SetMirrorRoleRequest& re
 
 /// A member that has returned to its group can have the last snapshot of an earlier instant than
 /// the others. It then counts as new.
-void forget_earlier_snapshots(std::span<VolumeRecord> members) {
-  const auto get_creation_time = [](const VolumeRecord& volume) {
-    const SnapshotRecord* last = find_snapshot(volume, volume.mirror.last_snapshot);
-    return last != nullptr ? last->creation_time : WallTime();
+void forget_earlier_snapshots(std::span<VolumeRecord> members, const std::string& target) {
+  // Only a present or demoted secondary has a source. Its snapshot keeps its contents.
+  const auto is_pulled = [](const VolumeRecord& volume) {
+    return !volume.mirror.source.empty() && volume.mirror.last_snapshot != Uuid();
   };
-  const Uuid latest =
-      std::ranges::max_element(members, {}, get_creation_time)->mirror.last_snapshot;
+  std::optional<SnapshotRecord> latest;
+  for (const VolumeRecord& volume : members) {
+    const SnapshotRecord* last = find_snapshot(volume, volume.mirror.last_snapshot);
+    if (last == nullptr || !is_pulled(volume) || volume.mirror.target != target) continue;
+    if (!latest || last->creation_time > latest->creation_time) latest = *last;
+  }
   for (VolumeRecord& volume : members) {
-    if (volume.transfer && volume.mirror.last_snapshot.high != latest.high)
-      volume.mirror.last_snapshot = {};
+    if (!latest || !is_pulled(volume) || volume.mirror.last_snapshot.high == latest->uuid.high)
+      continue;
+    volume.mirror.last_snapshot = {};
+    if (!volume.transfer) await_pull(volume);
   }
 }
 
@@ -138,7 +144,8 @@ Result<std::vector<VolumeRecord>> change_roles(const MapState& state,
       EVAC_TRY(change_role(members.emplace_back(volume), request, state));
     }
   }
-  if (request.role == MirrorRole::secondary) forget_earlier_snapshots(members);
+  // A forced promotion begins with a demotion that has no snapshot.
+  if (!is_promotion && !request.snapshot) forget_earlier_snapshots(members, request.target);
   const bool is_final = request.role == MirrorRole::demoted && needs_final_snapshot(members);
   if (request.snapshot && (is_promotion || is_final)) {
     const Result<bool> is_added = growth ? add_requested_creation(state, members, *request.snapshot)

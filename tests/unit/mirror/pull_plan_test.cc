@@ -165,7 +165,11 @@ TEST_F(PullPlanTest, ReverseChangesCoverWhatTheLaterSnapshotDoesNotList) {
 TEST_F(PullPlanTest, HolesBeyondTheLaterSnapshotNeedNoSpace) {
   const ChangedRanges changes = reverse_changed_ranges({{0, kBlockSize}}, 4 * kMiB, kGiB);
   const ChangedRanges allocation{{0, 4 * kMiB}, {6 * kMiB, kMiB}, {7 * kMiB, kMiB, true}};
-  EXPECT_EQ(count_reverse_bytes(changes, allocation, 4 * kMiB, kGiB), kBlockSize + kMiB);
+  EXPECT_EQ(mark_reverse_holes(changes, allocation, 4 * kMiB, kGiB),
+            (ChangedRanges{{0, kBlockSize},
+                           {4 * kMiB, 2 * kMiB, true},
+                           {6 * kMiB, kMiB},
+                           {7 * kMiB, kGiB - 7 * kMiB, true}}));
 }
 
 TEST_F(PullPlanTest, LockIsMissingUntilTheCopyHasItOrALongerOne) {
