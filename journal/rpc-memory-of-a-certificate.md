@@ -32,7 +32,8 @@ The peak resident memory of a storage server with one disk, whose limit is 640 M
 
 Another connection of that certificate stayed open and was served throughout. An idle connection takes 46 KiB and counts as 32.
 
-COST
+The data path has no measurable cost. `evac bench --request-size 4KiB --read-share 1 --queue-depth 64` ran with a `client` certificate, five times for each version, alternately, on a busy host.
+The three storage servers used 41.0, 42.9, 37.5, 35.0 and 35.3 µs of CPU time for each read before, and 41.2, 41.2, 35.7, 33.9 and 33.7 µs after.
 
 ## What remains
 

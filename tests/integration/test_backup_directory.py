@@ -2,6 +2,7 @@
 
 import fcntl
 import subprocess
+import time
 from pathlib import Path
 
 from harness.cluster import MIB, Cluster
@@ -126,6 +127,8 @@ def test_full_backup_at_the_other_site_ends_the_chain(start_cluster, tmp_path):
     second.run("snapshot", "create", "scans/tuesday")
     back_up(second, "scans/tuesday", directory, "--full")
     first.run("mirror", "promote", "scans", "--force")
+    # Manifests have whole seconds, and a full backup of the same second would end the new chain.
+    time.sleep(1)
     backups = []
     for name in ("wednesday", "thursday"):
         first.run("snapshot", "create", f"scans/{name}")
