@@ -1,7 +1,7 @@
 """A group's pull gives the space of one volume to the next, and blocks `promote --force`.
 
-The source rewrites both, and that pull fails. It then zeroes `data`, and is lost after the next pull
-has failed too. The control rewrites `data` again.
+The source rewrites both, and that pull fails. It then zeroes `data`, and is lost after the next
+pull has failed too. The control rewrites `data` again.
 """
 
 import os
@@ -15,7 +15,8 @@ VOLUME_SIZES = {"data": 16 * MIB, "log": 64 * MIB}
 def run_test(testbed, arguments):
     source = testbed.start_site(disk_size="256MiB", extent_size="4MiB")
     secondary = testbed.start_site(disk_size="128MiB", extent_size="4MiB")
-    contents = {name: source.create_filled_volume(name, size) for name, size in VOLUME_SIZES.items()}
+    contents = {name: source.create_filled_volume(name, size)
+                for name, size in VOLUME_SIZES.items()}
     source.run("group", "create", "db", *VOLUME_SIZES)
     source.run("snapshot", "create", "db/s1")
     secondary.run("mirror", "start", "db", "--from", source.directory)
