@@ -192,3 +192,9 @@ No further test compares the names of two snapshots that can be from one second.
 - `test_forced_promotion_omits_a_member_that_has_returned_to_the_group` also runs with the earlier snapshot kept, and checks the promoted snapshot.
 - `zeroing_pull_blocks_promotion.py` passed after [the fix](bugs/0.4-ttools-3-4-failed-transfer-trims-changes.md), and now shows the case of a group that remains.
 - `PullPlanTest.HolesBeyondTheLaterSnapshotNeedNoSpace` compares the ranges instead of their size, because [the pull now uses them](bugs/0.4-ttools-reverse-pull-reads-holes.md).
+- The [undo by ballots](bugs/0.4-tcore-2-undone-write-is-read.md#an-interrupted-undo) changed six tests:
+  - `BlockThatOneMemberHasStoredIsReadAfterABarrier` and `WriteOverRetainedContentsIsNotWithheldForAnUndo` expected `EIO` for an overwrite after a snapshot. `UndoneWriteTest.OverwriteAfterASnapshotIsFencedAndDiscarded` expects `ENOSPC`, the barrier, no further copy, and the former contents within 1 s.
+  - `StaysOnceAHolderHasServedIt` asked one replica, whose response alone no read returns. `RefusedWriteStaysOnceAReadHasReturnedIt` uses a real read.
+  - `ReadDuringAnUndoReturnsTheFormerContents` no longer requires that each replica withholds the write. Its real read is unchanged.
+  - In `WriteOfWhichOnlyAPartIsRefusedHasAnUnknownOutcome`, no part had reached three members, so all are now discarded and refused. Some parts are now acknowledged before the fence, and the assertion is unchanged.
+  - `FencedDiscardOfHolesIsRefusedWhenOnlyALateMemberKnowsTheFence` expected an unknown outcome for a trim on two members, and now expects its refusal.

@@ -27,4 +27,7 @@ The machine that takes over an address would need the other gateway's list of co
 ## `EIO` after a fence (J52)
 
 A client that the fence cannot reach asks the write set for the generation. To answer `EPERM` beside two lagging members, every write would have to wait for the slow third whenever one controller is unreachable.
-`EIO` says that the write can take effect, which is true, and [the design](../../docs/design/takeover.md#refused-writes) states the case. It was not run again.
+`EIO` says that the write can take effect, which is true, and [the design](../../docs/design/takeover.md#refused-writes) states the case.
+
+With sessions, a simulation still gave `EIO`: both lagging members stored the write, and the resolution kept it. The fenced writer now asks for [a ballot that discards it](0.4-tcore-2-undone-write-is-read.md#an-interrupted-undo), and gets `EPERM`
+(`RefusedWriteTest.WriteThatTwoLaggingReplicasStoreBesideASlowOneIsDiscarded`). `EIO` remains if the third member is silent for 5 s more, if a reader decides the block first, or on a shared volume. A restart of a controller was not scripted.

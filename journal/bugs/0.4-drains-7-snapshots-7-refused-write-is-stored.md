@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | After a snapshot, 16 of 16 refused overwrites of a reserved volume were read afterwards. | The lease came from the extent's hold, which the write could not use. | A retained version leases space outside the hold. | `FullReplicaTest.ReservationLeasesNoSpace*` |
-| Six clients filled a cluster, and up to 629 refused blocks were read afterwards. | The margin covers the requests of one client, and those in flight have no lease. | A disk charges a client's run as a whole. The client then restores the former contents from a member that has refused, or reports `EIO`. | `FullReplicaTest.RunThatTwoMembers*`, `BlockThatOneMember*`, `SharedWrite*` |
+| Six clients filled a cluster, and up to 629 refused blocks were read afterwards. | The margin covers the requests of one client, and those in flight have no lease. | A disk charges a client's run as a whole. The client then restores the former contents from a member that has refused, or reports `EIO`. | `FullReplicaTest.RunThatTwoMembers*`, `UndoneWriteTest`, `SharedWrite*` |
 | A member failed, and its only substitute was full or absent. The next write got `ENOSPC` after 30 s, and was read after the repair (a third tester, 5 of 5 runs). | The first attempt had reached the other two members, and the second fix applied only if a full member blocked the last attempt. | Any `ENOSPC` of data that a member can have accepted is undone or becomes `EIO`. A failed member would block the undo too, so none is tried. | `NewBlockTest.WriteBesideAFailedMember*` |
 
 With the fix, the second script had 187 to 192 refused writes of 1 MiB in five runs, and no stored block. The four runs that counted other errors had none. Both scripts were removed.
@@ -17,7 +17,7 @@ With the fix, the second script had 187 to 192 refused writes of 1 MiB in five r
 | `EIO` for every such write | qemu pauses a guest at `ENOSPC`, but passes `EIO` on to it. |
 | Restoring the contents of a shared volume | It could replace another client's acknowledged write. |
 
-**Cost.** Only refused writes pay: one read, and one write for each block. Shared volumes, and overwrites after a snapshot, get `EIO` in that race.
+**Cost.** Only refused writes pay: one read, and one write for each block. Shared volumes get `EIO` in that race. [Ballots have since replaced that write](0.4-tcore-2-undone-write-is-read.md#an-interrupted-undo).
 
 Beside a `failed` disk without a substitute, the writes that were sent before the client knew of the failure get `EIO`, and the later ones `ENOSPC`.
 

@@ -104,17 +104,20 @@ inline derive_entries() {
   current_set[0] = ABC;
   write_set[0] = ABC;
   member_set[0] = ABC;
+  common_set[0] = ABC;
   for (epoch : 1 .. LAST_EPOCH) {
     commit = (epoch == 1 -> COMMIT_1 : (epoch == 2 -> COMMIT_2 : COMMIT_3));
     if
     :: commit == CUTOVER ->
        current_set[epoch] = write_set[epoch - 1];
        write_set[epoch] = current_set[epoch];
-       member_set[epoch] = current_set[epoch]
+       member_set[epoch] = current_set[epoch];
+       common_set[epoch] = current_set[epoch]
     :: else ->
        current_set[epoch] = current_set[epoch - 1];
        write_set[epoch] = commit;
        member_set[epoch] = member_set[epoch - 1] | commit;
+       common_set[epoch] = common_set[epoch - 1] & commit;
        transition_epochs = transition_epochs | BIT(epoch)
     fi;
     for (disk : 0 .. DISK_COUNT - 1) {

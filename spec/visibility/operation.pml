@@ -77,6 +77,12 @@ inline start_operation(o, P, E, G, C) {
   (CONTAINS(OP.answered, d) && HAS_READ_QUORUM && \
    REACHES_FLOOR(OP.verified & SELECT_DISKS(OP.copies, <= (OP.copies[d] | 3))))
 
+/* A verified member of `current` that has been in every write set has every saved version. */
+#define CAN_DISCARD_ABOVE(d) \
+  (HAS_READ_QUORUM && CONTAINS(OP.answered & current_set[OP.epoch], d) && \
+   (CONTAINS(OP.verified, d) || !HAS_RULE(discard_needs_verified)) && \
+   (CONTAINS(common_set[OP.epoch], d) || !HAS_RULE(discard_needs_every_set)))
+
 inline return_copy(o, C) {
   CHECK(no_stale_read, VALUE(C) >= OP.value_at_start);
   RAISE(completed_value, VALUE(C));
@@ -140,8 +146,10 @@ proctype serve_operation(byte o; byte d) {
 end:
   do
   :: d_step { GETS_ANSWER(d) -> record_answer(o, d) }
-  /* A ballot can propose, and a read can select, any version at or above the read floor. */
-  :: d_step { OP.phase == preparing && CAN_SELECT(d) ->
+  /* A ballot can propose, and a read can select, any version at or above the read floor. A
+   * ballot for the writer of a failed write can also propose a lower one. */
+  :: d_step { OP.phase == preparing && (CAN_SELECT(d) || CAN_DISCARD_ABOVE(d)) ->
+       REPORT_REACHED(!CAN_SELECT(d), discarded_majority);
        enter_phase(o, accepting, OP.copy + VALUE(OP.copies[d]));
        proposals[proposal_count] = OP.copy;
        proposal_epochs[proposal_count] = OP.epoch;

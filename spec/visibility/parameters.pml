@@ -91,7 +91,7 @@ mtype:rule = {
   saved_on_all, saved_on_write_set, saved_on_two_current, quorum_two_current, quorum_two_next,
   answer_follows_restart, settled_before_read, saved_is_not_decided, fenced_needs_decision,
   ballot_is_fenced, ballot_on_all, ballot_needs_promise, promise_is_strict, promise_after_restart,
-  ballot_above_earlier_epochs,
+  ballot_above_earlier_epochs, discard_needs_verified, discard_needs_every_set,
   final_on_all, final_asks_all_members, final_entry_has_generation, final_without_promise,
   final_without_synchronization, final_same_start_revision,
   short_set_needs_witness, witness_for_next, witness_for_retained, witness_is_verified,

@@ -11,7 +11,7 @@
 #define GENERATION(C) ((VERSION(C) + 4) / 8)
 
 /* The entry of each epoch. These are constant after the first step. */
-hidden byte current_set[4], write_set[4], member_set[4], transition_epochs;
+hidden byte current_set[4], write_set[4], member_set[4], common_set[4], transition_epochs;
 hidden byte join_epochs[4 * MAXIMUM_DISK_COUNT];
 #define IS_MOVING(E) CONTAINS(transition_epochs, E)
 #define JOIN_EPOCH(d, E) join_epochs[(E) * MAXIMUM_DISK_COUNT + (d)]

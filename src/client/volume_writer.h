@@ -77,9 +77,8 @@ class VolumeWriter {
     /// The lowest and the highest version that a replica can have stored.
     std::optional<Version> first_sent_version;
     Version last_sent_version;
-    TimePoint first_send_time;
-    /// WriteOutcomeUnknown::possible_holders of all those versions.
-    std::set<DiskId> possible_holders;
+    /// WriteOutcomeUnknown::has_possible_holder of any of those versions.
+    bool has_possible_holder = false;
     /// The layer of all its versions of `layer_generation`, which is none until the first send.
     Layer layer = Layer::base;
     Generation layer_generation = Generation::none;
@@ -115,11 +114,13 @@ class VolumeWriter {
   Task<Result<void>> send_batch(uint64_t block_number, Batch& batch);
   /// Sends the batch under one version of `generation`. ErrorCode::fenced if that has ended.
   Task<Result<void>> send_version(uint64_t block_number, Batch& batch, Generation generation);
-  /// Replaces a batch that only some members had space for with the former contents. Returns
+  /// Fences and discards a batch with `data` that only some members had space for. Returns
   /// `refusal` only if the batch has not been read, and can no longer take effect.
-  Task<Error> undo_batch(uint64_t block_number, Batch& batch, Error refusal);
-  /// Returns true if the replicas have decided every block of a fenced batch without it.
-  Task<bool> is_batch_discarded(uint64_t block_number, const Batch& batch);
+  Task<Error> undo_batch(uint64_t block_number, Batch& batch, Buffer data, Error refusal);
+  /// Returns true if the replicas have decided every block of a fenced batch without it. With the
+  /// batch's `data`, it also recognizes an earlier ballot that has done so.
+  Task<bool> discard_batch(uint64_t block_number, const Batch& batch, Duration timeout,
+                           std::optional<Buffer> data = std::nullopt);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch,
                                      Generation generation);
   /// Returns the contents to which a partial write of `generation` applies.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <variant>
 
 #include "base/ids.h"
@@ -40,9 +39,8 @@ struct WriteRejected {
 /// A replica can hold the write, or still receive it.
 struct WriteOutcomeUnknown {
   Error cause;
-  /// The disks that were sent its data and have not refused it. ErrorCode::no_space needs an undo
-  /// unless this is empty.
-  std::set<DiskId> possible_holders;
+  /// A disk was sent its data and has not refused it, so ErrorCode::no_space needs a discard.
+  bool has_possible_holder = false;
 };
 using WriteOutcome = std::variant<WriteAcknowledged, WriteRejected, WriteOutcomeUnknown>;
 

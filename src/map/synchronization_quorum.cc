@@ -127,6 +127,19 @@ bool SynchronizationQuorum::can_be_saved_above(Version version) const {
   });
 }
 
+Version SynchronizationQuorum::get_discard_floor() const {
+  const ExtentEntry& entry = get_entry();
+  Version floor = get_read_floor().value();
+  for (const DiskId disk : entry.current) {
+    const ReplicaResponse* response = find_answer(disk);
+    if (response != nullptr && response->is_verified && entry.count_copy_sets_without(disk) == 0 &&
+        !contains_disk(entry.omitted_members, disk)) {
+      floor = std::min(floor, response->version);
+    }
+  }
+  return floor;
+}
+
 bool SynchronizationQuorum::has_only_salvaged_holders(DiskId disk) const {
   const Version version = find_answer(disk)->version;
   return std::ranges::all_of(get_entry().get_members(), [&](DiskId member) {

@@ -39,6 +39,9 @@ class SynchronizationQuorum : public Quorum {
   Version get_required_version(DiskId disk, bool is_exhaustive) const;
   /// False if each copy set has a verified member that holds nothing above `version`.
   bool can_be_saved_above(Version version) const;
+  /// Returns the lowest version that a ballot may propose: the read floor, or a lower version of a
+  /// verified member of `current` that is in every saving set. Precondition: there is a read floor.
+  Version get_discard_floor() const;
 
   /// True if `disk` is salvaged, and the other members show that its version was not saved when
   /// they responded. It can then come from a freed slot.

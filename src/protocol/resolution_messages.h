@@ -10,6 +10,7 @@ namespace evac {
 /// back or runs a ballot, and has a member replaced for which it waits.
 struct ResolveBlockRequest {
   static constexpr Method kMethod = Method::resolve_block;
+  static constexpr size_t kPositionalFieldCount = 3;
   struct Response {
     ReplicaStatus status;
     Block block;
@@ -23,6 +24,9 @@ struct ResolveBlockRequest {
   uint32_t index = 0;
   /// Another member could not resolve the block.
   bool has_failed_elsewhere = false;
+  /// The sender's write has failed, so a ballot discards the fenced versions that were never saved,
+  /// even one that two members hold.
+  bool prefers_discard = false;
 };
 
 /// Asks a member of `current` to decide every block of an extent against the writes below

@@ -1,6 +1,8 @@
 // No replica stores a write that a full one refuses. If one does nevertheless, that write must not
 // block reads, verification or repair.
 
+#include <ranges>
+
 #include "map/quorum.h"
 #include "protocol/disk_directory.h"
 #include "protocol/lease_messages.h"
@@ -278,18 +280,28 @@ TEST_F(FullReplicaTest, RunThatTwoMembersHaveStoredIsUndone) {
   });
 }
 
-TEST_F(FullReplicaTest, BlockThatOneMemberHasStoredIsReadAfterABarrier) {
+/// The parameter is true if two members store the write, and otherwise one does.
+class UndoneWriteTest : public FullReplicaTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UndoneWriteTest, OverwriteAfterASnapshotIsFencedAndDiscarded) {
+  if (GetParam()) cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
-    // The former contents would need space in the new layer too.
     EVAC_CO_TRY(co_await take_snapshot(client));
-    co_await write_without_lease(client, *volume, 0, 1, ErrorCode::io_error);
     const Generation generation = map.find_volume(extent.volume)->generation;
-    EVAC_CO_TRY(co_await volume->read(0, kBlockSize));
+    co_await write_without_lease(client, *volume, 0);
     EXPECT_GT(map.find_volume(extent.volume)->generation, generation);
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount);
+    const auto snapshot = EVAC_CO_TRY(co_await client.open_volume("volume/monday"));
+    for (const auto& source : {volume, snapshot}) {
+      const auto data = EVAC_CO_TRY(co_await run_with_timeout(1s, source->read(0, kBlockSize)));
+      EXPECT_EQ(data[0].get_span().back(), std::byte{kValue});
+    }
     co_return {};
   });
 }
+
+INSTANTIATE_TEST_SUITE_P(Holders, UndoneWriteTest, testing::Bool());
 
 TEST_F(FullReplicaTest, RunWhoseBlocksAreWrittenSeparatelyIsRefusedOnlyAsAWhole) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
@@ -314,39 +326,35 @@ TEST_F(FullReplicaTest, RunWhoseBlocksAreWrittenSeparatelyIsRefusedOnlyAsAWhole)
   });
 }
 
-/// The parameter is true if the holder restarts after the read.
-class UndoneWriteTest : public FullReplicaTest, public testing::WithParamInterface<bool> {};
-
-TEST_P(UndoneWriteTest, StaysOnceAHolderHasServedIt) {
+TEST_F(FullReplicaTest, RefusedWriteStaysOnceAReadHasReturnedIt) {
+  cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    constexpr uint64_t kIndex = kFittingBlockCount;
     TaskScope write;
-    write.spawn(write_without_lease(client, *volume, kFittingBlockCount, 1, ErrorCode::io_error));
+    // The read completes only the first block, so the full member still refuses the run.
+    write.spawn(write_without_lease(client, *volume, kIndex, 2, ErrorCode::io_error));
     co_await sleep_for(100ms);
-    // A slow reader can return these contents once the other members have the later version.
-    const DiskId holder = find_large_disk();
-    const auto response = EVAC_CO_TRY(co_await call_replica(
-        client, holder, Generation::none, ReadBlockRequest{.index = kFittingBlockCount}));
-    EXPECT_FALSE(response.block.data.empty());
-    if (GetParam()) co_await restart_server(client, holder);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex)), 2);
     co_await write.join();
-    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount + 1);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex)), 2);
     co_return {};
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Restarts, UndoneWriteTest, testing::Bool());
-
-TEST_F(FullReplicaTest, WriteOverRetainedContentsIsNotWithheldForAnUndo) {
+TEST_F(FullReplicaTest, SweepKeepsNoRefusedWriteThatTheBarrierOfAnotherHasInterrupted) {
   cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
-    constexpr uint64_t kIndex = kFittingBlockCount - kMaximumRangeBlocks;
-    EVAC_CO_TRY(co_await client.get_controllers().call(
-        CreateSnapshotRequest{"volume", "first", get_random().draw_uuid()}, 1min));
-    co_await write_without_lease(client, *volume, kIndex, 1, ErrorCode::io_error);
-    EXPECT_TRUE(co_await call_replica(client, find_large_disk(), Generation::none,
-                                      ReadBlockRequest{.index = kIndex}));
+    TaskScope writes;
+    for (const uint64_t index : {kFittingBlockCount, kFittingBlockCount + 1}) {
+      writes.spawn(write_without_lease(client, *volume, index));
+      co_await sleep_for(400ms);
+    }
+    co_await writes.join();
+    co_await sleep_for(kStartTime);
+    EXPECT_TRUE(map.find_volume(extent.volume)->is_settled());
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount);
     co_return {};
   });
 }
@@ -371,11 +379,6 @@ TEST_F(FullReplicaTest, ReadDuringAnUndoReturnsTheFormerContents) {
           EVAC_CO_TRY(co_await call_replica(client, full_disk, Generation::none, request));
       if (response.block.version.minor > kFittingBlockCount) break;
       co_await sleep_for(1ms);
-    }
-    for (const DiskId disk : entry.current) {
-      const auto response =
-          co_await call_replica(client, disk, Generation::none, ReadBlockRequest{.index = kIndex});
-      EXPECT_TRUE(!response || response->block.data.get_span().back() == std::byte{kValue});
     }
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex)), kValue);
     co_await write.join();
@@ -856,6 +859,51 @@ TEST_P(RetriedWriteTest, SurvivesRollbackToItsRefusalAndDrainOfItsLastCopy) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RefusedBlocks, RetriedWriteTest, testing::Values(0, kRefusedBlockCount));
+
+TEST_F(FullReplicaTest, InterruptedUndoLetsNoReadReturnTheWriteBeforeTheFormerContents) {
+  cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
+  run_client([&](VolumeClient& reader) -> Task<Result<void>> {
+    const std::unique_ptr<Network> network = fabric.create_network("writer");
+    VolumeClient writer(*network,
+                        {.controllers = cluster.get_controller_addresses(), .io_timeout = 1h});
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(writer));
+    constexpr uint64_t kIndex = kFittingBlockCount - kMaximumRangeBlocks;
+    EVAC_CO_TRY(co_await volume->write_zeroes((kIndex + 1) * kBlockSize, kBlockSize));
+    EVAC_CO_TRY(co_await volume->write(kFittingBlockCount * kBlockSize, make_block(kValue)));
+    const DiskId full_disk = map.list_server_disks("server-0").at(0)->id;
+    const auto read_version = [&]() -> Task<Result<Version>> {
+      const ReadBlockRequest request{.index = kIndex, .is_version_only = true};
+      co_return EVAC_CO_TRY(co_await call_replica(reader, full_disk, Generation::none, request))
+          .block.version;
+    };
+    const Version former_version = EVAC_CO_TRY(co_await read_version());
+    Result<void> result;
+    const auto write_run = [&]() -> Task<void> {
+      for (const DiskId disk : entry.current) writer.get_directory().record_fullness(disk, false);
+      result = co_await volume->write(kIndex * kBlockSize,
+                                      Buffer::copy_from(std::vector(2 * kBlockSize, std::byte{2})));
+    };
+    TaskScope write;
+    write.spawn(write_run());
+    co_await sleep_for(100ms);
+
+    // The former contents reach the full member first, and are lost on their way to the holders.
+    const auto holders = cluster.get_servers() | std::views::drop(1);
+    for (const Machine& holder : holders) fabric.limit_bandwidth(holder.get_host(), 1e6);
+    while (EVAC_CO_TRY(co_await read_version()) == former_version) co_await sleep_for(1ms);
+    for (const Machine& holder : holders) {
+      fabric.block_link("writer", holder.get_host());
+      fabric.reset_connections(holder.get_host(), 1);
+    }
+    co_await sleep_for(25s);
+    const uint8_t first_value = EVAC_CO_TRY(co_await read_value(reader, kIndex));
+    for (const Machine& holder : holders) fabric.unblock_link("writer", holder.get_host());
+    co_await write.join();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(reader, kIndex)), first_value);
+    EXPECT_TRUE(!result && (result.error().code != ErrorCode::no_space || first_value == kValue));
+    co_return {};
+  });
+}
 
 TEST_F(FullReplicaTest, ServesAfterMissedEpochAndVerifiesOnceAllBlocksFit) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

@@ -193,8 +193,8 @@ TEST_F(RangeTest, FencedDiscardOfHolesIsRefusedWhenOnlyALateMemberKnowsTheFence)
     co_await sleep_for(80ms);
     get_server(entry.current[0]).resume_process();
     co_await discard.join();
-    // The other members have stored the discard.
-    EXPECT_TRUE(!*result && result->error().code == ErrorCode::unavailable);
+    // The other members have stored the discard, and a ballot has replaced it.
+    EXPECT_TRUE(!*result && result->error().code == ErrorCode::fenced);
     result = co_await volume.write_zeroes(kBlockSize, 2 * kBlockSize);
     EXPECT_TRUE(!*result && result->error().code == ErrorCode::fenced);
     co_return {};

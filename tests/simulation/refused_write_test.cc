@@ -100,8 +100,18 @@ TEST_F(RefusedWriteTest, WriteOfWhichOnlyAPartIsRefusedHasAnUnknownOutcome) {
     const Connection owner = co_await connect(gateway, "a");
     const Buffer data = Buffer::copy_from(std::vector(kSize, std::byte{1}));
     EVAC_CO_TRY(co_await owner->write(0, data));
-    EVAC_CO_TRY(co_await fence_replicas(gateway));
-    EXPECT_EQ(get_error_code(co_await owner->write(0, data)), ErrorCode::unavailable);
+    // The extents without the holder's server are acknowledged before the fence.
+    fabric.block_link("client", get_holder().get_host());
+    std::optional<Result<void>> result;
+    TaskScope write;
+    write.spawn(internal::store_result(owner->write(0, data), result));
+    co_await sleep_for(50ms);
+    const std::unique_ptr<Network> network = fabric.create_network("other");
+    VolumeClient other(*network, {.controllers = cluster.get_controller_addresses()});
+    EVAC_CO_TRY(co_await fence_replicas(other));
+    fabric.unblock_link("client", get_holder().get_host());
+    co_await write.join();
+    EXPECT_EQ(get_error_code(*result), ErrorCode::unavailable);
     co_return {};
   });
 }
@@ -113,6 +123,43 @@ TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefu
     EVAC_CO_TRY(co_await refuse_write_of_lagging_replica(gateway, owner));
     get_server(entry.current[1]).stop_process(StopKind::kill);
     reconnect_holder();
+    co_await expect_reads(reader, 1);
+    co_return {};
+  });
+}
+
+TEST_F(RefusedWriteTest, WriteThatTwoLaggingReplicasStoreBesideASlowOneIsDiscarded) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    // With further extents, three servers store the fence although two members miss it.
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(
+        GrowVolumeRequest{extent.volume, 32 * kExtentSize}));
+    const Connection owner = co_await connect(gateway, "a");
+    const Connection reader = co_await connect(other, "b", true);
+    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+    const std::array lagging_disks = {entry.current[0], entry.current[1]};
+    const auto change_links = [&](auto change_link) {
+      for (const auto* machines : {&cluster.get_controllers(), &cluster.get_servers()}) {
+        for (const Machine& machine : *machines) {
+          for (const DiskId disk : lagging_disks)
+            (fabric.*change_link)(machine.get_host(), get_server(disk).get_host());
+        }
+      }
+    };
+    change_links(&NetworkFabric::block_link);
+    co_await fence_from_another_host();
+    const std::string slow_host = get_server(entry.current[2]).get_host();
+    fabric.block_link(slow_host, "client");
+    std::optional<Result<void>> result;
+    TaskScope write;
+    write.spawn(internal::store_result(owner->write(0, make_block(2)), result));
+    co_await sleep_for(260ms);
+    for (const DiskId disk : lagging_disks)
+      EXPECT_EQ(EVAC_CO_TRY(co_await read_replica(gateway, disk)).block.version.minor, 2);
+    change_links(&NetworkFabric::unblock_link);
+    fabric.unblock_link(slow_host, "client");
+    reconnect_controllers();
+    co_await write.join();
+    EXPECT_EQ(get_error_code(*result), ErrorCode::fenced);
     co_await expect_reads(reader, 1);
     co_return {};
   });

@@ -77,6 +77,13 @@ class ResolutionAttempt {
     return floor && permits_read(*floor);
   }
 
+  /// Returns the lowest version that the resolution may select.
+  Version get_floor() const {
+    const bool can_discard = request_.prefers_discard &&
+                             is_fenced(quorum_->get_highest_version()) && !can_return_floor();
+    return can_discard ? quorum_->get_discard_floor() : *quorum_->get_read_floor();
+  }
+
   /// Waits until `is_complete()`, and meanwhile asks whether a member that delays it is slow.
   template <typename Predicate>
   Task<Result<void>> wait_for_saving_set(ReplicaRound& round, Predicate is_complete) {
@@ -156,7 +163,7 @@ class ResolutionAttempt {
   /// The floor needs the fewest writes. A member with a write of the present generation accepts no
   /// ballot, so that write takes the place of a fenced floor.
   Version select_version() const {
-    const Version floor = *quorum_->get_read_floor();
+    const Version floor = get_floor();
     Version selected = quorum_->get_highest_version();
     if (is_fenced(selected)) return floor;
     if (!is_fenced(floor) || can_return_floor()) return floor;
@@ -170,7 +177,7 @@ class ResolutionAttempt {
   DiskList rank_sources(Version preferred) const {
     DiskList sources;
     std::ranges::copy_if(members_, std::back_inserter(sources), [&](DiskId disk) {
-      return get_version(disk) >= *quorum_->get_read_floor() &&
+      return get_version(disk) >= get_floor() &&
              !(is_fenced(get_version(disk)) && quorum_->is_disproved(disk));
     });
     std::ranges::sort(sources, {}, [&](DiskId disk) {
@@ -181,7 +188,7 @@ class ResolutionAttempt {
 
   /// Returns the selected version or, if that is unreadable, another at or above the floor.
   Task<Result<Block>> fetch_block() {
-    const Version floor = *quorum_->get_read_floor();
+    const Version floor = get_floor();
     const Version preferred = select_version();
     std::map<Version, Block> copies;
     ReplicaRound round(shard_.directory, target_.extent, observed_, Generation::none, volume_name_);
@@ -223,7 +230,7 @@ class ResolutionAttempt {
 
   bool can_propose(const Block& block) const {
     const auto is_source = [&](DiskId disk) { return get_version(disk) == block.version; };
-    return block.version >= *quorum_->get_read_floor() && std::ranges::any_of(members_, is_source);
+    return block.version >= get_floor() && std::ranges::any_of(members_, is_source);
   }
 
   /// Returns a ballot that the saving set has promised, and under which `block` may be stored.

@@ -7,6 +7,9 @@ namespace evac {
 namespace {
 
 constexpr size_t kResolutionsInParallel = 16;
+/// The sweep would complete a write that a full member has refused, in the reserve for repairs. Its
+/// writer gets this long after its barrier to have it discarded.
+constexpr Duration kDiscardDelay = 3s;
 
 /// Returns the indices of the blocks that are neither final nor overwritten on all members.
 Task<Result<std::vector<uint32_t>>> find_undecided_blocks(const RequestTarget& target) {
@@ -46,6 +49,14 @@ Task<Result<std::vector<uint32_t>>> find_undecided_blocks(const RequestTarget& t
     const Quorum quorum = tables.get_quorum(entry, index);
     return quorum.is_saved(first_version) || quorum.is_final(quorum.get_highest_version());
   });
+  const bool has_full_member = std::ranges::any_of(tables.get_tables(), [](const auto& member) {
+    const GetTableRequest::Response& response = member.second.response;
+    return response.status.is_nearly_full || response.is_index_filling;
+  });
+  if (has_full_member && !indices.empty()) {
+    co_await sleep_for(kDiscardDelay);
+    EVAC_CO_TRY(target.revalidate());
+  }
   co_return indices;
 }
 

@@ -100,11 +100,6 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
   response.promised_indices = list_promised_indices(*target.disk, *target.replica);
   response.is_version_unused =
       target.replica->version_reservation.is_unused(request.queried_version);
-  if (request.undo_version != Version{} && !response.is_fenced && !is_read_only(peer->identity)) {
-    response.unread_duration = target.replica->served_versions.withhold_versions(
-        {request.first_index, request.first_index + request.block_count, request.queried_version,
-         request.undo_version});
-  }
   if (request.needs_range_digests) response.range_digests = store.list_range_digests(target.extent);
   if (request.block_count > 0) {
     const uint32_t block_count =
@@ -170,13 +165,6 @@ Task<Result<FetchBlocksRequest::Response>> SynchronizationService::fetch_blocks(
     }
     EVAC_CO_TRY(target.revalidate());
   }
-  ServedVersions& served = target.replica->served_versions;
-  // No client may delay a copy. Its undo then ends with an unknown outcome.
-  if (request.priority == IoPriority::client) {
-    EVAC_CO_TRY(
-        served.check_blocks(response.blocks, shard_.view.get_generation(target.extent.volume)));
-  }
-  served.record_blocks(response.blocks);
   EVAC_CO_TRY(target.check_serving());
   if (!response.blocks.empty()) target.disk->last_copy_time = get_now();
   if (response.blocks.size() + response.deferred_count < request.indices.size()) {

@@ -51,6 +51,23 @@ class SynchronizationQuorumTest : public testing::Test {
   ExtentEntry entry{Epoch::first, {kA, kB, kC}};
 };
 
+TEST_F(SynchronizationQuorumTest, DiscardFloorNeedsAVerifiedMemberOfEverySavingSet) {
+  const auto get_discard_floor = [&](bool is_verified) {
+    SynchronizationQuorum quorum(entry);
+    quorum.record_answer({.disk = kA, .version = kOld, .is_verified = is_verified});
+    for (const DiskId disk : {kB, kC})
+      quorum.record_answer({.disk = disk, .version = kNew, .is_verified = true});
+    return quorum.get_discard_floor();
+  };
+  EXPECT_EQ(get_discard_floor(true), kOld);
+  EXPECT_EQ(get_discard_floor(false), kNew);
+  entry.omitted_members = {kA};
+  EXPECT_EQ(get_discard_floor(true), kNew);
+  entry.omitted_members.clear();
+  entry = entry.start_transition({kB, kC, kD}).start_transition({kA, kB, kC});
+  EXPECT_EQ(get_discard_floor(true), kNew);
+}
+
 TEST_F(SynchronizationQuorumTest, TwoRestartedMembersSufficeOnceTheThirdIsRecordedAsAbsent) {
   EXPECT_TRUE(can_synchronize("-vv"));
   EXPECT_FALSE(can_synchronize("-uu"));
