@@ -12,6 +12,8 @@
 namespace evac {
 
 inline constexpr Duration kDiskCheckReportInterval = 200ms;
+/// The time in which a server that has just started finds its disks and reports them.
+inline constexpr Duration kFirstDiskCheckTimeout = 3s;
 
 struct MapFormatResponse {
   static constexpr size_t kPositionalFieldCount = 1;

@@ -1,5 +1,6 @@
 // A cluster whose map has an earlier format; see docs/operations/upgrading.md.
 
+#include "protocol/disk_check_wait.h"
 #include "protocol/upgrade_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
@@ -21,6 +22,14 @@ class UpgradeTest : public MapRecoveryTest {
     EVAC_CO_TRY(co_await commit_change(encode_record(kClusterKey, record)));
     replace_map(database.save_image());
     co_await sleep_for(kStartTime);
+    co_return {};
+  }
+
+  /// Reports the check of one disk to the controller at `address` alone, as its server would.
+  Task<Result<void>> report_check(RpcClientPool& connections, std::string address,
+                                  DiskCheckState state) {
+    const ReportDiskChecksRequest request{{{load_map().get_disks().begin()->first, state}}};
+    EVAC_CO_TRY(co_await connections.get_client(address).call(request));
     co_return {};
   }
 };
@@ -54,6 +63,42 @@ TEST_F(UpgradeTest, GracePeriodOfAnAbsentServerStartsAtFinish) {
     EXPECT_EQ(load_map().get_disk_extents(disk).size(), extent_count);
     co_await start_servers({absent});
     co_return co_await expect_value("scans", 1);
+  });
+}
+
+TEST_F(UpgradeTest, FailedCheckCountsAfterItsServerHasDisconnected) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_pending_upgrade());
+    for (const std::string& address : cluster.get_controller_addresses()) {
+      RpcClientPool connections(*client_network);
+      EVAC_CO_TRY(co_await report_check(connections, address, DiskCheckState::failed));
+    }
+    co_await sleep_for(kStartTime);
+    const auto refusal = co_await call_controller(FinishUpgradeRequest{});
+    EXPECT_TRUE(!refusal && refusal.error().code == ErrorCode::conflict);
+    co_await start_servers(list_other_servers({}));
+    EVAC_CO_TRY(co_await call_controller(FinishUpgradeRequest{}));
+    co_return {};
+  });
+}
+
+TEST_F(UpgradeTest, CheckThatOnlyOneControllerKnowsOfCounts) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_pending_upgrade());
+    RpcClientPool connections(*client_network);
+    ControllerClient controllers(connections, cluster.get_controller_addresses());
+    for (const std::string& address : cluster.get_controller_addresses()) {
+      for (const auto& [state, expected_code] :
+           {std::pair(DiskCheckState::running, ErrorCode::timeout),
+            std::pair(DiskCheckState::failed, ErrorCode::conflict)}) {
+        EVAC_CO_TRY(co_await report_check(connections, address, state));
+        const Result<void> refusal = co_await wait_for_disk_checks(controllers, 1s);
+        EXPECT_TRUE(!refusal && refusal.error().code == expected_code) << address;
+      }
+      EVAC_CO_TRY(co_await report_check(connections, address, DiskCheckState::passed));
+      EVAC_CO_TRY(co_await wait_for_disk_checks(controllers, 1s));
+    }
+    co_return {};
   });
 }
 

@@ -5,9 +5,6 @@
 namespace evac {
 namespace {
 
-/// The time in which a server that has just started finds its disks and reports them.
-constexpr Duration kFirstDiskCheckTimeout = 3s;
-
 constexpr std::array kMethodsOfPendingUpgrade = {
     Method::get_cluster,          Method::exchange_keys,  Method::watch_revocations,
     Method::list_revoked_serials, Method::report_process, Method::report_disk_checks,
@@ -33,7 +30,8 @@ UpgradeService::CheckSummary UpgradeService::summarize_checks() const {
     if (record.is_lost()) continue;
     const std::string name = fmt::format("{} on {}", id, record.server);
     const auto found = checks_.find(id);
-    if (found == checks_.end() || !found->second.peer->is_connected) {
+    if (found == checks_.end() || (!found->second.peer->is_connected &&
+                                   found->second.check.state != DiskCheckState::failed)) {
       summary.absent_disks.push_back(name);
     } else if (const DiskCheck& check = found->second.check;
                check.state == DiskCheckState::passed) {
@@ -63,6 +61,12 @@ std::vector<HealthCheck> UpgradeService::list_health_checks() const {
          fmt::format("This release cannot read {}", summarize_names(summary.failed_disks)),
          "Correct the cause, or start the earlier release and drain those disks. `evac upgrade "
          "finish --force` continues without them."});
+  }
+  if (!summary.running_disks.empty()) {
+    checks.push_back(
+        {"upgrade_checks_running", CheckSeverity::info,
+         fmt::format("The servers are still checking {}", summarize_names(summary.running_disks)),
+         "`evac upgrade finish` waits for them."});
   }
   if (!summary.absent_disks.empty()) {
     checks.push_back(

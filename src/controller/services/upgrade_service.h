@@ -21,7 +21,7 @@ class UpgradeService {
  private:
   struct ReportedCheck {
     DiskCheck check;
-    /// The check counts only while its sender is connected.
+    /// Unless it has failed, the check counts only while its sender is connected.
     RpcServer::Peer peer;
   };
 

@@ -1,3 +1,4 @@
+#include "protocol/disk_check_wait.h"
 #include "protocol/upgrade_messages.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
@@ -11,12 +12,17 @@ struct UpgradeOptions {
   Duration timeout = 2min;
 };
 
+Task<Result<MapFormatResponse>> commit_upgrade(ControllerClient& controllers,
+                                               UpgradeOptions options) {
+  if (!options.is_forced) EVAC_CO_TRY(co_await wait_for_disk_checks(controllers, options.timeout));
+  co_return co_await controllers.call(FinishUpgradeRequest{options.is_forced}, options.timeout);
+}
+
 Result<void> finish_upgrade(Invocation& invocation, ClusterSession& session,
                             const UpgradeOptions& options) {
   // Reports an unreachable cluster after the short default timeout.
   EVAC_TRY(session.call_controller(GetStatusRequest{}));
-  const auto response =
-      session.call_controller(FinishUpgradeRequest{options.is_forced}, options.timeout);
+  const auto response = session.get_loop().run(commit_upgrade(session.get_controllers(), options));
   if (!response) {
     return make_error(response.error().code, "cannot finish the upgrade: {}",
                       response.error().message);
