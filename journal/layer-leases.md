@@ -40,7 +40,18 @@ So the snapshot still changes, and a read that succeeds today fails. The code wa
 B's version. Or B has lost its last seconds, which the promises cover, and they have returned A's. The two disks store the same in both cases. Any rule that runs after the snapshot is ready thus changes a snapshot, or gives up an acknowledged write, in one of them.
 Only the comparison before it is ready remains. It would leave every volume of a TLS library client or attachment without new snapshots while any of its disks is absent, to keep a tenant from damaging data that it can overwrite anyway.
 
-`evac fsck` now reports such a block, unless it has been overwritten since.
+**A second failed attempt: the comparison.** The sweep that follows a silent writer is that comparison, so `SweptLayerTest` cuts the tenant off from the controllers, and lets the leader fence and sweep before the snapshot is ready.
+
+| The tenant has written | Reads of the snapshot from the three read quorums |
+|---|---|
+| A higher version to one member | All return the original value |
+| One version to all members, with other contents on one | They still differ |
+
+Tables and digests hold versions, not contents, so the sweep finds the second block final. The stored CRC32C would not help, because the tenant can choose two blocks with one checksum.
+A sound comparison must read every block that was written since the previous snapshot from all three members, and hash it with a key that the tenant lacks. Each snapshot would then take as long as a scrub of its changes, and wait for every absent disk.
+A sweep for each snapshot of such a writer would cost that wait too and close only the first case, so it was not enabled.
+
+`evac fsck` now reports a block of the first case, unless it has been overwritten since.
 
 ## A member without controllers and peers
 

@@ -25,7 +25,14 @@ Admitting gives no wrong answer. The owner's name only refuses requests, and `sp
 
 ## The cache of a drive (J12)
 
-Not tried, for lack of a real drive. A drive that answers a read-back from its cache hides damage on its medium. That has the effect of [damage after the read-back](0.4-drains-1-damage-after-read-back.md): two intact copies until the next scrub.
+No real drive was available, so `EvictionPolicyTest` models one with an unreadable sector under a cached write. If any transfer evicts the oldest data, the read-back finds it. If only writes displace a write, it reports the block as intact.
+That has the effect of [damage after the read-back](0.4-drains-1-damage-after-read-back.md): two intact copies until the next scrub.
+
+| Not built | Why |
+|---|---|
+| More reads before the read-back | They evict nothing in the second model. |
+| Writes to free slots instead | They would suit that model, but no amount suits every policy, and each would cost up to 512 MiB of writes. |
+| A read with forced unit access, or `VERIFY`, through `SG_IO` | It is the only remedy that needs no assumption. It bypasses io_uring, partitions and the device mapper, and cannot be tested without a drive. |
 
 ## State that earlier releases have not recorded (A10, J24, J25)
 

@@ -8,4 +8,9 @@
 After a second loss of the map, three members with a target and three members with a replaced disk then store exactly the same: three old joins and a new one. Merging the second can return a discarded write.
 Only a stored entry separates them, and the disks have no room for it. So the extent waits, and `accept-loss` merges all copies.
 
-**Test.** `MissingEntryTest.FourHoldersWithoutAnyEntryConfirmNothing` checks the wait. No test is expected to fail, because confirming the extent would be wrong.
+| Also rejected by reasoning | Why |
+|---|---|
+| Confirming them only if the cluster's record shows no earlier rebuild | The same full disks store that record and the presence of the disks, so both can be outdated. |
+| Confirming them if the three oldest holders have equal digests | Inventories have no digests. The leaving member is spared the writes while it is slow, so extents under load would still wait. |
+
+**Tests.** `MissingEntryTest.FourHoldersWithoutAnyEntryConfirmNothing` checks the wait. `MovingExtentOnFourOnlineDisksWithoutAnyEntryIsConfirmed` is expected to fail; a fix needs more evidence than that test gives the rebuild.

@@ -168,5 +168,35 @@ TEST_F(LayerLeaseTest, WriteToOneMemberBeforeTheCreationLeavesTheSnapshotUndecid
   });
 }
 
+/// The parameter is true if all members get one version, and only its contents differ.
+class SweptLayerTest : public LayerLeaseTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SweptLayerTest, SweepBeforeTheCreationDecidesTheSnapshot) {
+  run_tenant([&](VolumeClient& tenant, const Connection&) -> Task<Result<void>> {
+    const Generation generation = get_record().generation;
+    EVAC_CO_TRY(co_await forge_write(tenant, entry.current[0]));
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      if (GetParam())
+        EVAC_CO_TRY(co_await write_block(tenant, disk, generation, kOriginalValue, 100));
+    }
+    // The leader commits a barrier for a silent writer, and sweeps the volume.
+    for (const Machine& controller : cluster.get_controllers())
+      fabric.block_link("tenant", controller.get_host());
+    EVAC_CO_TRY(co_await take_snapshot());
+    for (const Machine& controller : cluster.get_controllers())
+      fabric.unblock_link("tenant", controller.get_host());
+    EXPECT_GT(get_record().settled_generation, generation);
+    const size_t changed_count = EVAC_CO_TRY(co_await count_changed_reads(tenant));
+    if (GetParam()) {
+      EXPECT_KNOWN_FAILURE(EXPECT_EQ(changed_count % kReplicaCount, 0));
+    } else {
+      EXPECT_EQ(changed_count, 0);
+    }
+    co_return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(EqualVersions, SweptLayerTest, testing::Bool());
+
 }  // namespace
 }  // namespace evac::simulation::layer_lease_test

@@ -4,6 +4,7 @@
 
 #include "controller/recovery/extent_evidence.h"
 #include "map/entry_lineage.h"
+#include "support/expected_failure.h"
 
 namespace evac::missing_entry_test {
 namespace {
@@ -99,6 +100,13 @@ TEST_F(MissingEntryTest, FourHoldersWithoutAnyEntryConfirmNothing) {
   EXPECT_FALSE(resolve_entry().is_unconfirmed);
   add_data_without_entry({kD}, repaired.get_join_epoch(kD));
   EXPECT_TRUE(resolve_entry().is_unconfirmed);
+}
+
+TEST_F(MissingEntryTest, MovingExtentOnFourOnlineDisksWithoutAnyEntryIsConfirmed) {
+  add_data_without_entry({kA, kB, kC}, Epoch::none);
+  add_data_without_entry({kD}, repaired.get_join_epoch(kD));
+  for (const DiskId disk : {kA, kB, kC, kD}) table.get_disk(disk).was_online = true;
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(resolve_entry().is_unconfirmed));
 }
 
 TEST_F(MissingEntryTest, ReplacedDiskWithoutAnyEntryStandsForNoMissingMember) {

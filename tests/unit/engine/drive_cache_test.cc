@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "support/expected_failure.h"
 #include "support/store_fixture.h"
 
 namespace evac::drive_cache_test {
@@ -58,6 +59,33 @@ TEST_F(DriveCacheTest, LargeCopyEvictsItself) {
   runtime.run(store->evict_drive_cache(mark, IoPriority::evacuation));
   EXPECT_EQ(read_byte_count, 0);
 }
+
+/// The parameter is true if only writes displace a write from the drive's cache.
+class EvictionPolicyTest : public DriveCacheTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(EvictionPolicyTest, ReadBackFindsAnUnreadableSector) {
+  const ReadBackMark mark = copy_blocks(1);
+  const uint64_t bad_offset = store::Layout(store->get_superblock()).get_slot_offset(1) - 1;
+  uint64_t displaced_bytes = 0;
+  intercept_request = [&](bool is_write, uint64_t offset, uint64_t size) -> Result<void> {
+    if (!is_write && offset <= bad_offset && bad_offset < offset + size &&
+        displaced_bytes >= kCacheBytes) {
+      return make_error(ErrorCode::io_error, "offset={} is unreadable", bad_offset);
+    }
+    if (is_write || !GetParam()) displaced_bytes += size;
+    return {};
+  };
+  runtime.run(store->evict_drive_cache(mark, IoPriority::evacuation));
+  const std::vector<bool> is_intact = runtime.run(
+      store->read_back_blocks(make_extent(0), {VersionAddress{0}}, IoPriority::evacuation));
+  if (GetParam()) {
+    EXPECT_KNOWN_FAILURE(EXPECT_EQ(is_intact, std::vector{false}));
+  } else {
+    EXPECT_EQ(is_intact, std::vector{false});
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(KeepsWrites, EvictionPolicyTest, testing::Bool());
 
 }  // namespace
 }  // namespace evac::drive_cache_test
