@@ -1,4 +1,4 @@
-# `fsck` counted two copies of a snapshot's block (untraced)
+# `fsck` counted two copies of a snapshot's block
 
 **Found by** an independent tester (a model), once, on real processes: hard disks with flash, a full cluster, trims, snapshots and replaced disks.
 
@@ -6,3 +6,10 @@
 
 **Wrong guess.** A retained trim record below the version floor could stay on one member, while the others report the floor. A scripted simulation raised the floor above such a record, and every member erased it, because a floor starts a reclamation.
 A record that becomes retained during that reclamation is erased up to 10 s later, which could explain the report. That was not shown.
+
+**Cause.** The guess had the wrong trigger. A snapshot reads a trim record below the floor, and an older snapshot keeps the data under it. Once that one is deleted, each member erases both records by its own timer, and then reports the floor.
+The last member still reports the trim's lower version for up to a second, and `fsck` waits only 500 ms. A simulation gave the same message for 2 of 8 times of the deletion. The tester's logs were not kept, so only the message connects the two.
+
+**Fix.** A trim record counts as a copy of its member's floor. Both are zeros.
+
+**Test.** `LateReclamationTest`.

@@ -160,7 +160,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [`--lock 6M` locked for six minutes (archive-9)](0.4-archive-9-months-as-minutes.md)
 - [`NAME.fenced` did not appear for a device that could not write (connectors-10)](0.4-connectors-10-fence-file-does-not-appear.md)
 - [`disk add` used a server's former address](0.4-procedures-16-former-address.md)
-- [`fsck` counted two copies of a snapshot's block (untraced)](0.4-tclients-fsck-counts-two-copies.md)
+- [`fsck` counted two copies of a snapshot's block](0.4-tclients-fsck-counts-two-copies.md)
 - [`key rotate` failed when its controller paused](0.4-key-rotation-waits-for-paused-controller.md)
 - [`key rotate` rotated three times on a slow machine](0.4-ci-hedged-key-rotation.md)
 - [`map reconcile` succeeds, but no volume opens](0.4-ttools-1-rebuilt-map-awaits-drained-servers.md)

@@ -191,6 +191,42 @@ TEST_F(SnapshotReplicaTest, RolledBackMemberTakesAHoleBelowOlderDataOfAHigherLay
   });
 }
 
+/// The parameter is the time of the deletion within the members' interval, in milliseconds.
+class LateReclamationTest : public SnapshotReplicaTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Phases, LateReclamationTest, testing::Range(0, 1000, 125));
+
+TEST_P(LateReclamationTest, CheckCountsATrimThatOneMemberHasNotReclaimedYet) {
+  run_volume_script([&]() -> Task<Result<void>> {
+    std::vector<SnapshotRecord> snapshots;
+    for (const uint8_t value : {1, 0}) {
+      EVAC_CO_TRY(co_await write_value(0, value));
+      snapshots.push_back(EVAC_CO_TRY(co_await create_snapshot(fmt::format("value-{}", value))));
+    }
+    EVAC_CO_TRY(co_await write_value(0, 2));
+    EVAC_CO_TRY(co_await raise_floor());
+    // Members reclaim once a second, and this one then does so about 0.7 s after the others.
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    for (const DiskId disk : {entry.current[1], entry.current[2]})
+      co_await restart_server(*client, disk);
+    co_await sleep_for(800ms);
+    get_server(entry.current[0]).start_process();
+    co_await sleep_for(2 * kStartTime + GetParam() * 1ms);
+    const uint64_t digest = (co_await get_summary(entry.current[0])).retained.digest;
+    const auto delete_data = [&]() -> Task<void> {
+      EXPECT_TRUE(co_await delete_snapshot(snapshots[0]));
+    };
+    TaskScope deletion;
+    deletion.spawn(delete_data());
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      while ((co_await get_summary(disk)).retained.digest == digest) co_await sleep_for(10ms);
+    }
+    EXPECT_THAT(EVAC_CO_TRY(co_await run_fsck()).errors, testing::IsEmpty());
+    co_await deletion.join();
+    co_return {};
+  });
+}
+
 TEST_F(SnapshotReplicaTest, SalvagedMemberRegainsATrimBelowAnEqualHead) {
   run_volume_script([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_value(0, 1));

@@ -203,7 +203,10 @@ class ClusterChecker {
     return std::ranges::count_if(tables.get_tables(), [&](const auto& element) {
       const auto damaged = damage.find(element.first);
       const BlockInfo block = element.second.get_block(address.index, address.limit);
-      return block.version >= version &&
+      // Until a member reclaims a trim record below its floor, it reports the lower version.
+      const bool awaits_reclamation = block.state == BlockState::zero &&
+                                      version == element.second.response.summary.version_floor;
+      return (block.version >= version || awaits_reclamation) &&
              (damaged == damage.end() || !damaged->second.contains({block.index, block.layer}));
     });
   }
