@@ -38,8 +38,7 @@ The successor of a refused token inherits its cache, and is refused too (`refusa
 The tester proposed to let an exported token activate again if no other activation of it has followed. That alone lets the delayed first write of a killed guest refuse its restart, so the
 gateway also proves the connection open. The record names a connection by its first activation: with the latest one, a lost response would disconnect the client.
 
-A TCP proxy gives that proof for a dead client. A tester showed that such a guest's first write then refuses its replacement, which release 0.4 had prevented by closing the connection. No write is lost, and it stays a known issue.
-Activating again only after opens without a token would end it, but `qemu-img info` with printed options would again disconnect a guest. If such a reader's clean close erased its entry, any remaining later token could forbid the activation; that is not built.
+A TCP proxy gives that proof for a dead client, whose first write then [refused its replacement](bugs/0.4-tfix-8-proxied-write-takes-volume.md). A later token that is still open now forbids the activation.
 
 The destination of a live migration is still disconnected if another token opens the volume while that has no writer. It has no activation to resume.
 

@@ -295,9 +295,23 @@ void ExclusiveSession::remove_connection(Connection& connection, bool is_clean) 
   if (has_connections()) return;
   claim_renewal_.cancel_all();
   propagation_.cancel_all();
-  is_releasing_ = !is_interrupted_ && state_.needs_release(get_record());
+  const bool is_recorded_reader =
+      !state_.needs_release(get_record()) &&
+      is_latest_connection(get_record(), {state_.get_token().id, state_.get_activation_id()});
+  is_releasing_ = !is_interrupted_ && (is_recorded_reader || state_.needs_release(get_record()));
   state_.close_session();
-  closing_.spawn(complete_session());
+  closing_.spawn(is_releasing_ && is_recorded_reader ? release_reader() : complete_session());
+}
+
+Task<void> ExclusiveSession::release_reader() {
+  const ReleaseVolumeRequest request{.header = make_header(state_.get_activation_id()),
+                                     .is_reader = true};
+  const ClientContext& context = get_context();
+  const Duration timeout = std::min(context.session_timeouts.release, context.io_timeout) / 2;
+  // A failure only costs an earlier token a reconnection before its first write.
+  std::ignore = co_await run_with_timeout(timeout, call_controller(request, get_now() + timeout));
+  is_releasing_ = false;
+  co_await complete_session();
 }
 
 Task<void> ExclusiveSession::complete_session() {

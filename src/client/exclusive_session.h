@@ -78,6 +78,8 @@ class ExclusiveSession final : public VolumeSession, private VolumeWriter::Sessi
   /// from the replicas.
   bool needs_propagation() const;
   Task<Result<void>> propagate_generation();
+  /// Lets the tokens that have opened before this one activate again.
+  Task<void> release_reader();
   Task<void> complete_session();
   SessionHeader make_header(Uuid activation_id) const;
   template <typename Request>

@@ -77,7 +77,14 @@ void SessionStateMachine::complete_activation(Uuid activation_id, const SessionR
   if (has_ended()) return;
   EVAC_CHECK(state_ == State::opening || state_ == State::inactive);
   const SessionOutcome outcome = response.decision.outcome;
-  if (outcome == SessionOutcome::superseded) return;
+  if (outcome == SessionOutcome::superseded) {
+    // The later token can have replaced a dead peer, for which a TCP proxy answers the probes.
+    if (state_ == State::inactive && scope_ == TokenScope::exported &&
+        !is_latest_open_token(response.volume, {token_.id, first_activation_id_})) {
+      disconnect_peer();
+    }
+    return;
+  }
   const bool is_standby = outcome == SessionOutcome::standby && state_ == State::opening;
   if (outcome != SessionOutcome::granted && !is_standby) {
     return refuse_session(response.decision.refusal);

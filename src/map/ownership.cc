@@ -1,5 +1,7 @@
 #include "map/ownership.h"
 
+#include <ranges>
+
 #include "map/snapshot_creation.h"
 #include "runtime/runtime.h"
 
@@ -80,7 +82,7 @@ class OwnershipMachine {
     const bool is_reactivation = event.first_activation_id != Uuid();
     const TokenActivation connection{
         session.token.id, is_reactivation ? event.first_activation_id : session.activation_id};
-    if (is_reactivation && !is_latest_connection(volume_, connection))
+    if (is_reactivation && !is_latest_open_token(volume_, connection))
       return {SessionOutcome::superseded};
     if (event.observed_generation != volume_.generation) return {SessionOutcome::superseded};
     const bool had_writer = state_.writer.has_value();
@@ -143,6 +145,11 @@ class OwnershipMachine {
   }
 
   OwnershipDecision operator()(const ReleaseEvent& event) {
+    if (event.is_reader) {
+      std::erase(state_.token_activations,
+                 TokenActivation{event.session.token.id, event.session.activation_id});
+      return {};
+    }
     std::erase_if(state_.standbys, [&](const Standby& standby) {
       return standby.activation_id == event.session.activation_id &&
              standby.token.id == event.session.token.id;
@@ -367,6 +374,16 @@ bool has_activation(const VolumeRecord& volume, Uuid activation_id) {
 
 bool is_latest_connection(const VolumeRecord& volume, const TokenActivation& activation) {
   return std::ranges::count(volume.sessions.token_activations, activation) > 0;
+}
+
+bool is_latest_open_token(const VolumeRecord& volume, const TokenActivation& activation) {
+  const SessionState& state = volume.sessions;
+  for (const TokenActivation& other : std::views::reverse(state.token_activations)) {
+    if (other == activation) return true;
+    // The last writer has replaced no session that is still eligible.
+    if (other.token != state.last_writer) break;
+  }
+  return false;
 }
 
 bool has_later_session(const VolumeRecord& volume, const std::string& client, TokenId token) {

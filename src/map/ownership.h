@@ -21,6 +21,8 @@ SessionPhase get_session_phase(const VolumeRecord& volume);
 bool has_activation(const VolumeRecord& volume, Uuid activation_id);
 /// True if no other connection of its token has activated since `activation`.
 bool is_latest_connection(const VolumeRecord& volume, const TokenActivation& activation);
+/// True if no token has activated since `activation`, except readers that have closed cleanly.
+bool is_latest_open_token(const VolumeRecord& volume, const TokenActivation& activation);
 /// True if the latest recorded activation of `client` has another token than `token`.
 bool has_later_session(const VolumeRecord& volume, const std::string& client, TokenId token);
 /// True if `token` has written last, and has not released `volume`.
@@ -83,6 +85,7 @@ struct BarrierEvent {
 struct ReleaseEvent {
   SessionIdentity session;
   bool has_unknown_write = false;
+  bool is_reader = false;
 };
 
 /// Fences the owner, if any, and makes every token ineligible.

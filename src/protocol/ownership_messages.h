@@ -87,7 +87,7 @@ struct ActivateSessionRequest {
   /// session has ended it. Its writes still need a claim. See ClaimVolumeRequest::writer.
   std::optional<WriterProcess> writer;
   /// Set if the connection of an exported token activates again. The outcome is superseded unless
-  /// the record lists it in `token_activations`.
+  /// it is the last of the record's `token_activations`.
   Uuid first_activation_id;
   /// Every controller has responded to the sender's reports with `is_upgraded`.
   bool are_controllers_upgraded = false;
@@ -133,8 +133,7 @@ struct RaiseBarrierRequest {
 };
 
 /// The session has closed cleanly, and has no write in progress. Ends its activation, so that a
-/// delayed claim fails, and the ownership if the token is the last writer. Always granted. A token
-/// that is not the last writer and has sent no claim needs no release.
+/// delayed claim fails, and the ownership if the token is the last writer. Always granted.
 struct ReleaseVolumeRequest {
   static constexpr Method kMethod = Method::release_volume;
   static constexpr size_t kPositionalFieldCount = 2;
@@ -144,6 +143,8 @@ struct ReleaseVolumeRequest {
   /// Since its latest barrier, the activation has sent a write that was not acknowledged, and that
   /// a replica can hold or still receive.
   bool has_unknown_write = false;
+  /// The session has sent no claim. The request then only erases it from `token_activations`.
+  bool is_reader = false;
 };
 
 /// The connections of one session, or none if the sender only caches the volume.

@@ -4,7 +4,6 @@
 #include "client/volume_handle.h"
 #include "map/ownership.h"
 #include "simulation/scripted_gateways.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::running_writer_test {
 namespace {
@@ -142,15 +141,27 @@ TEST_F(RunningWriterTest, ClosedOrSupersededConnectionDoesNotActivateAgain) {
   });
 }
 
-TEST_F(RunningWriterTest, ProxiedFirstWriteOfAKilledGuestExcludesItsReplacement) {
+TEST_F(RunningWriterTest, ProxiedFirstWriteOfAKilledGuestExcludesNoReplacement) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     // The proxy answers the probes.
     const Connection killed = co_await connect_peer(gateway, make_run_options(), true);
     const Connection replacement = co_await connect_peer(other, make_run_options(), true);
-    const bool has_written = (co_await killed->write(0, make_block(1))).has_value();
-    EXPECT_EQ((co_await replacement->write(0, make_block(2))).has_value(), !has_written);
-    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(has_written));
-    co_return {};
+    co_await (co_await connect_run(other, make_run_options()))->close();
+    EXPECT_FALSE(co_await killed->write(0, make_block(1)));
+    EXPECT_FALSE(killed->get_connection_status());
+    EXPECT_EQ(co_await read_block(replacement), 0);
+    co_return co_await replacement->write(0, make_block(2));
+  });
+}
+
+TEST_F(RunningWriterTest, GuestReconnectsAndWritesBesideAnOpenReaderWithAToken) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const OpenOptions run = make_run_options();
+    const Connection guest = co_await connect_peer(gateway, run, true);
+    const Connection reader = co_await connect_peer(other, make_run_options(), true);
+    EXPECT_FALSE(co_await guest->write(0, make_block(1)));
+    EXPECT_FALSE(guest->get_connection_status());
+    co_return co_await (co_await connect_peer(gateway, run, true))->write(0, make_block(1));
   });
 }
 

@@ -133,10 +133,15 @@ TEST_F(OwnershipMachineTest, OnlyTheLatestConnectionOfATokenActivatesAgain) {
   const Uuid first_activation_id = guest.activation_id;
   for (int count = 0; count < 2; ++count) {
     ASSERT_EQ(open_after_upgrade(reader), granted);
+    SessionIdentity early_guest = guest;
+    EXPECT_EQ(open_after_upgrade(early_guest, first_activation_id), superseded);
+    apply_event(ReleaseEvent{.session = reader, .is_reader = true});
+    EXPECT_TRUE(has_activation(volume, reader.activation_id));
     EXPECT_EQ(open_after_upgrade(guest, first_activation_id), granted);
   }
   ASSERT_EQ(open_session(guest), granted);
   ASSERT_EQ(open_after_upgrade(reader), granted);
+  apply_event(ReleaseEvent{.session = reader, .is_reader = true});
   EXPECT_EQ(open_after_upgrade(guest, first_activation_id), superseded);
 }
 
