@@ -198,3 +198,6 @@ No further test compares the names of two snapshots that can be from one second.
   - `ReadDuringAnUndoReturnsTheFormerContents` no longer requires that each replica withholds the write. Its real read is unchanged.
   - In `WriteOfWhichOnlyAPartIsRefusedHasAnUnknownOutcome`, no part had reached three members, so all are now discarded and refused. Some parts are now acknowledged before the fence, and the assertion is unchanged.
   - `FencedDiscardOfHolesIsRefusedWhenOnlyALateMemberKnowsTheFence` expected an unknown outcome for a trim on two members, and now expects its refusal.
+- With the [fix of tfix-8](bugs/0.4-tfix-8-proxied-write-takes-volume.md), the expected failure `RunningWriterTest.ProxiedFirstWrite*` must pass. In `OnlyTheLatestConnectionOfATokenActivatesAgain`, the reader now closes before the guest is granted, and the guest must be superseded until then.
+- `UnavailableExtentTest` replaces `unavailable_extent_blocks_connection.py`, which passes. `firewall_defeats_connection_reset.py` is now in `fixed_bugs.txt`, also runs with IPv6, and checks that the gateway drops its capability.
+  Its set-up failed once under load, because the gateway had no unread request. It now waits for the record of the connection, and for the stop of every thread, instead of sleeping.

@@ -1,6 +1,6 @@
-# Waits of NBD clients that stay open (connectors-19, connectors-21, field-8, nbd-10, J52)
+# Waits of NBD clients that stay open (connectors-19, field-8, J52)
 
-**Found by** independent testers (models) of clients and of field use. The options below were reasoned, and none was built.
+**Found by** independent testers (models) of clients and of field use.
 
 ## Reads under `NOSPACE` (connectors-19)
 
@@ -14,15 +14,17 @@ A reconnection needs a commit, which etcd refuses under the alarm.
 
 So the reads wait, as without a controller. `evac status` names the alarm, and the launcher ends it once a defragmentation makes room.
 
-## 1,024 waiting reads (connectors-21)
+## A client without keepalive (field-8)
 
-The gateway can reach a later request only by storing the earlier ones, so some bound remains. Cancelling the waiting reads would free their memory, and raise that bound. The gateway cannot tell them from reads
-in a slow disk's queue, whose work would be repeated, and a repetition restarts a configured `io_timeout`. qemu has 16 requests in progress, and Linux's driver 128.
+The client's request is acknowledged, so it sends nothing until it has another one. Only its own keepalive, or a packet with both ports of its connection, ends the wait. Each attempt ran once in the tester's script, with libvirt 9.0 and qemu 7.2.
 
-## A client without keepalive (field-8, nbd-10)
+| Attempt | Result |
+|---|---|
+| Print a `<disk type='file'>` whose path is qemu's `json:` form with `keep-alive` | libvirt refuses it: `Cannot access storage file`. |
+| Add that node with `<qemu:commandline>`, and point the disk's `drive` at it with `<qemu:override>` | The socket has its keepalive, and closes. But libvirt manages a placeholder file, and `domblkinfo` reports that file's size. Both elements are parts of the domain, so `attach-device` cannot take them. |
+| Start the second gateway with the first one's list of connections | It [resets](nbd-10-gateway-power-loss.md) the connection. But the list must survive the first machine, and a standby gateway already listens on the port that it would have to bind. |
 
-The client's request is acknowledged, so it sends nothing until it has another one. libvirt's `<disk>` element has no keepalive, and `<qemu:override>` reaches only the guest's device.
-The machine that takes over an address would need the other gateway's list of connections, which is a new replicated state. [A firewall](nbd-10-gateway-power-loss.md) needs the sequence numbers too, and a privileged socket.
+The third is the way to a fix. It needs the lists in the map, with a commit for each connection, and a gateway that notices when an address becomes its own. That is a new replicated state, and was not built.
 
 ## `EIO` after a fence (J52)
 

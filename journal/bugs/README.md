@@ -149,7 +149,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [Two misread reports of smartctl](0.4-field-11-12-smartctl-fields.md)
 - [Two servers formatted one drive, and a hung device blocked others](0.4-procedures-11-J46-formatting-locks.md)
 - [Volume records exceeded one message, so servers never started (snapshots-3, review-3, tenants-2)](0.4-snapshots-3-records-exceed-a-message.md)
-- [Waits of NBD clients that stay open (connectors-19, connectors-21, field-8, nbd-10, J52)](0.4-connectors-19-21-field-8-J52-open-waits.md)
+- [Waits of NBD clients that stay open (connectors-19, field-8, J52)](0.4-connectors-19-21-field-8-J52-open-waits.md)
 - [With a full record space, moving extents stay unconfirmed after a rebuild (open)](0.4-tcore-3-moving-extents-stay-unconfirmed.md)
 - [Writes that a rebuild had taken in were freed](0.4-procedures-1-2-merged-writes-are-freed.md)
 - [Writes took effect despite `ENOSPC` (drains-7, snapshots-7, J49)](0.4-drains-7-snapshots-7-refused-write-is-stored.md)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,8 @@ class Volume {
   virtual bool is_shared() const = 0;
   /// If true, writes are ErrorCode::permission_denied.
   virtual bool is_read_only() const = 0;
+  /// Returns the extent of the byte at `offset`, or nothing if the volume has no extents.
+  virtual std::optional<uint32_t> find_extent_index(uint64_t /*offset*/) const { return {}; }
   /// Precondition: no write is in progress. The former gate is not used afterwards.
   virtual void set_write_gate(WriteGate gate) = 0;
   /// Waits for the writes in progress, and refuses later ones. Once all of a session's handles are

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kStoreInterval = 200ms;
 constexpr Duration kStoreRetryInterval = 1min;
 constexpr Duration kResetInterval = 1s;
+/// A firewall passes the SYN again only 10 s after the last reset, and each SYN-ACK causes one.
+constexpr Duration kSynAckInterval = 30s;
 /// By then a client's default keepalive has found the loss.
 constexpr Duration kResetTimeout = 2h;
 
@@ -58,7 +60,7 @@ Task<void> ConnectionRegistry::bind_former_connections() {
 
 Result<void> ConnectionRegistry::bind_former_connection(const std::string& line) {
   const size_t separator = line.find(' ');
-  const AddressList local = EVAC_TRY(resolve_address(line.substr(0, separator), AI_NUMERICHOST));
+  AddressList local = EVAC_TRY(resolve_address(line.substr(0, separator), AI_NUMERICHOST));
   AddressList peer = EVAC_TRY(resolve_address(line.substr(separator + 1), AI_NUMERICHOST));
   FileDescriptor socket(::socket(local->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int is_enabled = 1;
@@ -68,7 +70,7 @@ Result<void> ConnectionRegistry::bind_former_connection(const std::string& line)
   if (::bind(socket.get(), local->ai_addr, local->ai_addrlen) != 0) {
     return make_system_error(ErrorCode::unavailable, "bind", errno);
   }
-  former_connections_.emplace_back(line, std::move(socket), std::move(peer));
+  former_connections_.emplace_back(line, std::move(socket), std::move(local), std::move(peer));
   lines_.insert(line);
   return {};
 }
@@ -94,14 +96,22 @@ Task<void> ConnectionRegistry::run() {
 
 Task<void> ConnectionRegistry::reset_former_connections() {
   const TimePoint deadline = get_now() + kResetTimeout;
+  TimePoint next_syn_ack_time = get_now() + kResetInterval;
   while (!former_connections_.empty()) {
     former_connections_.remove_if([&](const FormerConnection& connection) {
       if (!try_reset(connection.socket, *connection.peer) && get_now() < deadline) return false;
       remove_connection(connection.line);
       return true;
     });
+    if (get_now() >= next_syn_ack_time) {
+      next_syn_ack_time = get_now() + kSynAckInterval;
+      for (const FormerConnection& connection : former_connections_) {
+        reset_sender_.send_syn_ack(*connection.local->ai_addr, *connection.peer->ai_addr);
+      }
+    }
     co_await sleep_for(kResetInterval);
   }
+  reset_sender_ = {};
 }
 
 std::string ConnectionRegistry::add_connection(const FileDescriptor& socket) {

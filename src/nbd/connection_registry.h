@@ -6,6 +6,7 @@
 
 #include "base/file_descriptor.h"
 #include "config/state_directory.h"
+#include "nbd/reset_sender.h"
 #include "net/resolver.h"
 
 namespace evac::nbd {
@@ -15,8 +16,11 @@ namespace evac::nbd {
 /// one.
 class ConnectionRegistry {
  public:
-  ConnectionRegistry(StateDirectory& directory, const std::string& listen_address)
-      : directory_(directory), file_name_("connections-" + listen_address) {}
+  ConnectionRegistry(StateDirectory& directory, const std::string& listen_address,
+                     ResetSender reset_sender)
+      : directory_(directory),
+        file_name_("connections-" + listen_address),
+        reset_sender_(std::move(reset_sender)) {}
 
   /// Must complete before the gateway listens, which prevents binding its port.
   Task<void> bind_former_connections();
@@ -31,6 +35,7 @@ class ConnectionRegistry {
   struct FormerConnection {
     std::string line;
     FileDescriptor socket;
+    AddressList local;
     AddressList peer;
   };
 
@@ -40,6 +45,8 @@ class ConnectionRegistry {
 
   StateDirectory& directory_;
   std::string file_name_;
+  /// Has no sockets once no former connection is left.
+  ResetSender reset_sender_;
   std::string stored_text_;
   std::list<FormerConnection> former_connections_;
   std::mutex mutex_;

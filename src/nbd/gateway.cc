@@ -87,14 +87,15 @@ class ClusterCatalog final : public nbd::ExportCatalog {
 }  // namespace
 
 Error run_gateway(const TransportSecurity& security, const GatewayOptions& options,
-                  StateDirectory& state_directory) {
+                  StateDirectory& state_directory, nbd::ResetSender reset_sender) {
   ClusterNetwork network(security, options.client.controllers);
   const size_t thread_count =
       options.thread_count != 0 ? options.thread_count
                                 : std::min(get_available_core_count(), kMaximumDefaultThreadCount);
   const auto binding = std::make_shared<ClusterBinding>();
   EventLoop loop;
-  nbd::ConnectionRegistry registry(state_directory, options.listen_address);
+  nbd::ConnectionRegistry registry(state_directory, options.listen_address,
+                                   std::move(reset_sender));
   loop.run(registry.bind_former_connections());
   nbd::Server server(
       thread_count, options.negotiation_timeout,

@@ -4,6 +4,7 @@
 
 #include "client/volume_client.h"
 #include "config/state_directory.h"
+#include "nbd/reset_sender.h"
 #include "protocol/cluster_network.h"
 
 namespace evac {
@@ -23,6 +24,6 @@ struct GatewayOptions {
 /// NBD and the connections to the cluster. Creates its own event loops, blocks the calling
 /// thread and returns only if the gateway cannot start. The process may exit at any time.
 Error run_gateway(const TransportSecurity& security, const GatewayOptions& options,
-                  StateDirectory& state_directory);
+                  StateDirectory& state_directory, nbd::ResetSender reset_sender);
 
 }  // namespace evac

@@ -83,11 +83,12 @@ def test_completion_offers_commands_options_disks_and_volumes(package_root, modu
         assert complete_command_line(package_root, line, module_cluster.directory) == expected
 
 
-def test_systemd_accepts_the_units(package_root, tmp_path):
+@pytest.mark.parametrize("role, drop_in", [("storage", "disks.conf"), ("gateway", "resets.conf")])
+def test_systemd_accepts_the_units(package_root, tmp_path, role, drop_in):
     unit_directory = package_root / "usr/lib/systemd/system"
     unit = (unit_directory / "evacstore@.service").read_text()
-    unit += (unit_directory / "evacstore@storage.service.d/disks.conf").read_text()
-    unit_path = tmp_path / "evacstore@storage.service"
+    unit += (unit_directory / f"evacstore@{role}.service.d" / drop_in).read_text()
+    unit_path = tmp_path / f"evacstore@{role}.service"
     unit_path.write_text(unit.replace("/usr/bin/evac", str(package_root / "usr/bin/evac")))
     assert run_program("systemd-analyze", "verify", "--man=no", unit_path).stderr == ""
 

@@ -17,6 +17,10 @@ class MemoryVolume final : public Volume {
   uint64_t get_size() const override { return bytes.size(); }
   bool is_shared() const override { return is_shared_; }
   bool is_read_only() const override { return false; }
+  std::optional<uint32_t> find_extent_index(uint64_t offset) const override {
+    if (extent_size == 0) return std::nullopt;
+    return static_cast<uint32_t>(offset / extent_size);
+  }
   void set_write_gate(WriteGate gate) override { write_gate = std::move(gate); }
   Task<void> close() override {
     ++close_count;
@@ -71,6 +75,8 @@ class MemoryVolume final : public Volume {
   WriteGate write_gate;
   Result<void> acquisition_result;
   size_t close_count = 0;
+  /// With 0, the volume has no extents.
+  size_t extent_size = 0;
   /// Writes succeed without effect.
   bool drops_writes = false;
   /// The data of the latest write stays referenced in `retained_payload`.

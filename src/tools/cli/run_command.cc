@@ -16,6 +16,7 @@
 #include "etcd/client/etcd_store.h"
 #include "etcd/client/threaded_map_store.h"
 #include "keys/encrypted_map_store.h"
+#include "nbd/reset_sender.h"
 #include "net/rpc/rpc_server_group.h"
 #include "protocol/access.h"
 #include "protocol/cluster_network.h"
@@ -175,7 +176,7 @@ Error run_role(const TransportSecurity& /*security*/, const std::string& /*name*
 }
 
 Error run_role(const TransportSecurity& security, const std::string& name,
-               const GatewayConfig& config) {
+               const GatewayConfig& config, nbd::ResetSender reset_sender) {
   const GatewayOptions& options = config.options;
   ClusterNetwork network(security, options.client.controllers);
   const ProcessReporter reporter(network, options.client.controllers, name, /*is_gateway=*/true);
@@ -183,7 +184,7 @@ Error run_role(const TransportSecurity& security, const std::string& name,
   const auto revocations = follow_revocations(security, options.client.controllers, name,
                                               config.revocation_timeout, *state_directory);
   if (!revocations) return revocations.error();
-  return run_gateway(security, options, *state_directory);
+  return run_gateway(security, options, *state_directory, std::move(reset_sender));
 }
 
 /// A file can be checked on another machine than the one that holds its credentials.
@@ -210,6 +211,12 @@ Result<std::vector<EtcdMemberAddresses>> load_etcd_members(const std::string& pa
 Result<void> run_process(Invocation& invocation, const RunOptions& options) {
   RoleConfig config = EVAC_TRY(load_role_config(options.path));
   if (options.is_check_only) return check_config(invocation, config);
+  nbd::ResetSender reset_sender;
+  if (std::holds_alternative<GatewayConfig>(config.role)) {
+    reset_sender = nbd::ResetSender::open_sockets();
+    // No other thread has started yet.
+    nbd::drop_raw_socket_capability();
+  }
   TransportSecurity security{EVAC_TRY(load_role_credentials(config))};
   configure_log(config.name, config.log_level, config.log_format);
   auto* etcd_member = std::get_if<EtcdMemberOptions>(&config.role);
@@ -222,7 +229,14 @@ Result<void> run_process(Invocation& invocation, const RunOptions& options) {
   if (!security.tls && !config.is_network_trusted) security.admission = Admission::same_user;
   EVAC_TRY(create_private_directory(config.data_directory));
   const Error error = std::visit(
-      [&](const auto& role) { return run_role(security, config.name, role); }, config.role);
+      [&]<typename Role>(const Role& role) {
+        if constexpr (std::is_same_v<Role, GatewayConfig>) {
+          return run_role(security, config.name, role, std::move(reset_sender));
+        } else {
+          return run_role(security, config.name, role);
+        }
+      },
+      config.role);
   exit_with_error(error.message);
 }
 

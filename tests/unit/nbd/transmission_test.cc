@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "messages.h"
+#include "nbd/extent_read_queues.h"
 #include "runtime/event_loop.h"
+#include "support/expected_failure.h"
 #include "support/memory_volume.h"
 #include "support/scripted_stream.h"
 
@@ -208,6 +210,88 @@ TEST_F(TransmissionTest, LimitsMemoryWhileClientDoesNotReceive) {
   EXPECT_EQ(read_count, kConnectionMemoryLimit / kBlockSize);
   stream.set_output_blocked(false);
   EXPECT_EQ(exchange_bytes("").size(), kRequestCount * (sizeof(SimpleReply) + 1));
+}
+
+class UnavailableExtentTest : public TransmissionTest {
+ protected:
+  static constexpr uint64_t kExtentSize = kMiB;
+  static constexpr uint64_t kHealthyOffset = kVolumeSize - kExtentSize;
+  static constexpr size_t kReplySize = sizeof(SimpleReply) + 1;
+
+  UnavailableExtentTest() {
+    start_session();
+    volume->extent_size = kExtentSize;
+    volume->before_request = [this](uint64_t offset) -> Task<Result<void>> {
+      if (offset < kHealthyOffset && !is_available_) co_await released.wait();
+      co_return {};
+    };
+  }
+
+  /// Sends reads of one byte to the first `extent_count` extents in turn.
+  void send_reads(size_t read_count, size_t extent_count) {
+    for (size_t index = 0; index < read_count; ++index) {
+      stream.append_input(encode_request(Command::read, index % extent_count * kExtentSize, 1));
+    }
+  }
+
+  size_t count_replies_to_healthy_read() {
+    return exchange_bytes(encode_request(Command::read, kHealthyOffset, 1)).size() / kReplySize;
+  }
+
+  /// Returns the replies that follow.
+  std::string restore_extents() {
+    is_available_ = true;
+    released.notify_all();
+    return exchange_bytes("");
+  }
+
+ private:
+  bool is_available_ = false;
+};
+
+TEST_F(UnavailableExtentTest, WaitingReadsDelayNoRequestToAnotherExtent) {
+  constexpr size_t kReadCount = 2000;
+  for (const size_t extent_count : {1, 30}) {
+    send_reads(kReadCount, extent_count);
+    EXPECT_EQ(count_replies_to_healthy_read(), 1);
+    EXPECT_EQ(exchange_bytes(encode_request(Command::write, kHealthyOffset, 1) + "x"),
+              encode(SimpleReply{.cookie = 7}));
+  }
+  EXPECT_EQ(restore_extents().size(), 2 * kReadCount * kReplySize);
+}
+
+TEST_F(UnavailableExtentTest, AnswersQueuedReadsBeforeItDisconnects) {
+  constexpr size_t kReadCount = 2000;
+  send_reads(kReadCount, 2);
+  EXPECT_EQ(exchange_bytes(encode_request(Command::disconnect)), "");
+  EXPECT_FALSE(result);
+  EXPECT_EQ(restore_extents().size(), kReadCount * kReplySize);
+  EXPECT_TRUE(result && *result);
+}
+
+TEST_F(UnavailableExtentTest, QueuedReadsRespectTheMemoryLimitOfTheConnection) {
+  constexpr size_t kReadCount = 3000;
+  size_t completed_count = 0;
+  volume->after_request = [&]() -> Task<void> {
+    ++completed_count;
+    co_return;
+  };
+  send_reads(kReadCount, 1);
+  run_until_idle();
+  stream.set_output_blocked(true);
+  restore_extents();
+  EXPECT_EQ(completed_count, kConnectionMemoryLimit / kBlockSize);
+  stream.set_output_blocked(false);
+  EXPECT_EQ(exchange_bytes("").size(), kReadCount * kReplySize);
+}
+
+TEST_F(UnavailableExtentTest, ReadsBeyondTheQueuesDelayTheOtherExtents) {
+  constexpr size_t kReadCount =
+      ExtentReadQueues::kMaximumQueuedReadCount + kConnectionMemoryLimit / kBlockSize;
+  send_reads(kReadCount, 1);
+  const size_t early_count = count_replies_to_healthy_read();
+  EXPECT_EQ(early_count + restore_extents().size() / kReplySize, kReadCount + 1);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(early_count, 1));
 }
 
 }  // namespace
