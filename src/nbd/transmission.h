@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/volume.h"
+#include "nbd/device_write_order.h"
 #include "nbd/request_memory.h"
 #include "nbd/request_tracker.h"
 #include "nbd/socket_state.h"
@@ -29,6 +30,8 @@ struct SessionContext {
   /// Limits the part of `memory_budget` that writes hold before their connection has a writer.
   std::shared_ptr<MemoryBudget> first_write_budget = std::make_shared<MemoryBudget>();
   size_t reserved_memory_bytes = kReservedConnectionMemory;
+  /// Optional; it must outlive the session.
+  DeviceWriteOrder* device_write_order = nullptr;
 };
 
 /// Serves the requests of one connection concurrently, until the client disconnects (success), the

@@ -150,6 +150,7 @@ Task<Result<void>> serve_device(VolumeClient& client, VolumeHandle& volume,
                                 const AttachmentOptions& options, std::optional<uint32_t> index,
                                 const std::string& backend) {
   auto [kernel_end, own_end] = EVAC_CO_TRY(create_socket_pair());
+  DeviceWriteOrder write_order(index.has_value());
   if (index) {
     EVAC_CO_TRY(reconnect_device(*index, backend, kernel_end));
   } else {
@@ -166,12 +167,15 @@ Task<Result<void>> serve_device(VolumeClient& client, VolumeHandle& volume,
   TcpStream stream(std::move(own_end));
   RequestTracker requests;
   TaskScope maintenance;
+  maintenance.spawn(write_order.wait_for_resent_writes(std::bind_front(count_device_writes, *index),
+                                                       get_uncounted_write_time(*index)));
   maintenance.spawn(maintain_device(client, volume, requests, *index, backend, options.on_ready));
   if (!volume.is_read_only()) {
     maintenance.spawn(report_fence(volume.get_session(), options.on_fenced));
     maintenance.spawn(report_confirmations(volume.get_session(), options.on_confirmed));
   }
-  co_return co_await serve_requests(stream, volume, {}, {.request_tracker = &requests});
+  co_return co_await serve_requests(
+      stream, volume, {}, {.request_tracker = &requests, .device_write_order = &write_order});
 }
 
 }  // namespace

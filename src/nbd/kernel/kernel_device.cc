@@ -8,9 +8,9 @@
 #include <filesystem>
 #include <fstream>
 #include <functional>
+#include <sstream>
 
 #include "base/ids.h"
-#include "base/time.h"
 
 namespace evac::nbd {
 namespace {
@@ -20,6 +20,10 @@ constexpr Duration kReconnectTimeout = 365 * 24h;
 /// The kernel resends a request of a lost connection only when the request's timer expires. Each
 /// expiry on a live connection costs a line in its log.
 constexpr Duration kResendInterval = 2s;
+/// The kernel rounds a request's timer up to a whole second.
+constexpr Duration kResendTimerSlack = 2s;
+/// A request is not in flight between the expiry of its timer and its next transmission.
+constexpr Duration kRequeueTime = 300ms;
 
 int store_index(nl_msg* reply, void* index) {
   if (nlattr* attribute = nlmsg_find_attr(nlmsg_hdr(reply), GENL_HDRLEN, NBD_ATTR_INDEX)) {
@@ -94,6 +98,19 @@ uint64_t read_device_size(uint32_t index) {
 }
 
 std::string read_device_backend(uint32_t index) { return read_attribute(index, "backend"); }
+
+size_t count_device_writes(uint32_t index) {
+  size_t read_count = 0;
+  size_t write_count = 0;
+  std::istringstream(read_attribute(index, "inflight")) >> read_count >> write_count;
+  return write_count;
+}
+
+Duration get_uncounted_write_time(uint32_t index) {
+  // Without statistics, the kernel counts no request.
+  return read_attribute(index, "queue/iostats") == "0" ? kResendInterval + kResendTimerSlack
+                                                       : kRequeueTime;
+}
 
 std::optional<uint32_t> find_device(const std::string& prefix) {
   std::error_code ignored_error;

@@ -5,6 +5,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/result.h"
+#include "base/time.h"
 
 /// The devices of Linux's NBD driver, controlled through its netlink interface.
 namespace evac::nbd {
@@ -20,6 +21,12 @@ std::string make_device_path(uint32_t index);
 bool is_device_read_only(uint32_t index);
 uint64_t read_device_size(uint32_t index);
 std::string read_device_backend(uint32_t index);
+/// Returns the number of writes and trims that the driver has sent on any connection, and that have
+/// no reply.
+size_t count_device_writes(uint32_t index);
+/// Returns a time within which the kernel sends each write that `count_device_writes` omits, unless
+/// the device's queue is full.
+Duration get_uncounted_write_time(uint32_t index);
 /// Returns the index of a connected device whose backend starts with `prefix`.
 std::optional<uint32_t> find_device(const std::string& prefix);
 

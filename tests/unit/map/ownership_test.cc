@@ -145,6 +145,15 @@ TEST_F(OwnershipMachineTest, OnlyTheLatestConnectionOfATokenActivatesAgain) {
   EXPECT_EQ(open_after_upgrade(guest, first_activation_id), superseded);
 }
 
+TEST_F(OwnershipMachineTest, WriterThatIsRefusedAtAnotherAddressStaysRefused) {
+  SessionIdentity writer = start_writer("a");
+  SessionIdentity moved = writer;
+  moved.client = "b";
+  ASSERT_EQ(open_after_upgrade(moved), refused);
+  const SessionOutcome outcome = open_after_upgrade(writer);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(outcome, refused));
+}
+
 TEST_F(OwnershipMachineTest, ReconnectionOfAnEndedWriterClaimsNothing) {
   SessionIdentity writer = start_writer("a");
   SessionIdentity reader = make_session("a");
