@@ -293,11 +293,11 @@ Task<Result<SessionResponse>> OwnershipService::raise_barrier(const RaiseBarrier
 
 Task<Result<SessionResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,
                                                                const RpcServer::Peer& peer) {
-  return commit_event(
-      request.header, *peer,
-      [&request](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
-        return ReleaseEvent{std::move(session), request.has_unknown_write, request.is_reader};
-      });
+  return commit_event(request.header, *peer,
+                      [&request](const VolumeRecord&, SessionIdentity session) -> OwnershipEvent {
+                        return ReleaseEvent{std::move(session), request.has_unknown_write,
+                                            request.is_reader};
+                      });
 }
 
 Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
