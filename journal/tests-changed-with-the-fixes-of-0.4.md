@@ -181,6 +181,7 @@ No further test compares the names of two snapshots that can be from one second.
 |---|---|---|
 | `test_maintenance_keeps_a_majority_of_etcd` | It failed once at a load of over 100 on 32 cores, with a second hazard whose text was not logged; its controllers had stalled for over 1 s. It now waits for the exact list, and requires the hazard of etcd in every answer. | Slightly: a further hazard may appear for a moment. |
 | The fill of the random simulation | Seeds 40000818 and 140000093 failed before their first fault, because the fill got the [documented `EIO`](../docs/operations/capacity.md#new-blocks) instead of `ENOSPC`: a move had read the write, so it could not be undone. The fill now accepts the same errors as the clients. | For that one write |
+| The timeout of a random run | Seed 1261000003 spent all 600 s on its 248 initial snapshots, each of which waits for a burst of writes. The timeout now has one such period for each of them. | No: the phases keep their 60 s. |
 | `RejoinBeforeUpgradeTest` | It had stopped detecting `ambiguous_join_is_trusted`, because incarnations revealed its old image. It now removes them, as no map of format 2 or 3 has any. | No |
 | `ContinuityTest.WaitsAfterRollbackTogetherWithTheFile*` | The same for `continuity_ignores_instance`. | No |
 | `FullReplicaTest.IdleClient*` | The undo of a refused write hid `fullness_never_expires`. The test now also requires that the write was never sent. | No |

@@ -13,3 +13,6 @@ The last member still reports the trim's lower version for up to a second, and `
 **Fix.** A trim record counts as a copy of its member's floor. Both are zeros.
 
 **Test.** `LateReclamationTest`.
+
+**A second trigger.** Seed 541000739 confirmed the guess after all. A trimmed block was overwritten during the commit of a floor, and the reclamation after that commit sees only committed records. So one member kept the trim record for up to 10 s.
+The same fix covers it. `SnapshotReplicaTest.CheckCountsARetainedTrimBelowTheFloorAsACopyOfAHole` spreads 32 overwrites over the commit, and failed in five of five histories without the fix.

@@ -175,6 +175,34 @@ TEST_F(SnapshotReplicaTest, DrainCopiesEveryLayerAndTheTrimsBelowTheFloor) {
   });
 }
 
+/// A trim record that an overwrite retains during the commit of a floor stays for up to 10 s.
+TEST_F(SnapshotReplicaTest, CheckCountsARetainedTrimBelowTheFloorAsACopyOfAHole) {
+  run_volume_script([&]() -> Task<Result<void>> {
+    static constexpr uint32_t kTrimCount = 32;
+    // The passes of this member's reclaimer then have another phase than the floor.
+    co_await restart_server(*client, entry.current[0]);
+    for (const uint8_t value : {1, 0}) {
+      for (uint32_t index = 0; index < kTrimCount; ++index) {
+        EVAC_CO_TRY(co_await write_value(index, value));
+      }
+    }
+    const SnapshotRecord snapshot = EVAC_CO_TRY(co_await create_snapshot("snapshot"));
+    while (map.find_entry(extent)->fence.version == Version{}) co_await sleep_for(50us);
+    // Some of the overwrites coincide with the commit of the floor on each member.
+    const auto overwrite_block = [&](size_t index) -> Task<Result<void>> {
+      co_await sleep_for(3ms * index);
+      co_return co_await write_value(index, 2);
+    };
+    EVAC_CO_TRY(co_await run_concurrently(kTrimCount, kTrimCount, overwrite_block));
+    const auto report =
+        EVAC_CO_TRY(co_await check_cluster(client->get_controllers(), client->get_connections()));
+    EXPECT_THAT(report.errors, testing::IsEmpty());
+    EXPECT_EQ(report.min_copies, kReplicaCount);
+    co_await expect_values(snapshot.limit, std::vector(kTrimCount, 0));
+    co_return {};
+  });
+}
+
 TEST_F(SnapshotReplicaTest, RolledBackMemberTakesAHoleBelowOlderDataOfAHigherLayer) {
   run_volume_script([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_value(0, 1));

@@ -157,7 +157,10 @@ class Supervisor {
 
 Task<void> supervise_run(Testbed& testbed, Network& network, bool& is_complete) {
   Supervisor supervisor(testbed, network);
-  const Result<void> result = co_await run_with_timeout(kRunTimeout, supervisor.run_phases());
+  // Each initial snapshot waits for a burst of writes.
+  const Duration timeout = kRunTimeout + testbed.plan.burst_period *
+                                             static_cast<int>(testbed.plan.initial_snapshot_count);
+  const Result<void> result = co_await run_with_timeout(timeout, supervisor.run_phases());
   if (!result) testbed.simulator.report_failure(result.error().message);
   is_complete = true;
 }
