@@ -130,12 +130,13 @@ def test_zeroings_that_wait_for_a_limit_leave_memory_to_others(start_cluster):
     def queue_zeroings(name, request_count):
         handles.append(connect_export(cluster, name, name))
         for _ in range(request_count):
-            handles[-1].aio_zero(4 * MIB, 0, flags=nbd.CMD_FLAG_NO_HOLE)
+            handles[-1].aio_zero(16 * MIB, 0, flags=nbd.CMD_FLAG_NO_HOLE)
         poll_handles()
 
     create_tenant(cluster, "unlimited")
     for name in (f"limited-{index}" for index in range(6)):
         create_tenant(cluster, name)
+        # Each zeroing takes 256 s, which exceeds the timeout of the reads.
         cluster.run("volume", "limit", name, "--bandwidth=64KiB")
         for _ in range(2):
             queue_zeroings(name, 16)
