@@ -22,3 +22,6 @@ A set now counts as common only if no member has a later last snapshot that the 
 That tester also deleted the volume on both sites, and restored it on the secondary, which needs no `mirror start`. The promotion mixed instants again.
 The comparison now also runs in the demotion that begins a forced promotion. It covers only members that have been secondaries, because the snapshot of each keeps all its contents.
 The test is `test_forced_promotion_omits_a_member_that_is_restored_on_the_secondary`.
+
+A first version compared any last snapshots, and a tester of the fixes (a model) lost a member with it: volumes that the source demotes one by one have final snapshots of their own.
+Only a later snapshot of the group now shows that a member was absent. The test is `test_forced_promotion_keeps_members_that_the_source_has_demoted_one_by_one`.

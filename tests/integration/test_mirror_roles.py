@@ -205,6 +205,20 @@ def test_forced_promotion_omits_a_member_that_is_restored_on_the_secondary(sites
     assert list_snapshot_names(second, "log") == ["monday"]
 
 
+def test_forced_promotion_keeps_members_that_the_source_has_demoted_one_by_one(sites):
+    first, second = sites
+    contents = {name: create_filled_volume(first, name, MIB) for name in ("data", "log")}
+    first.run("group", "create", "db", *contents)
+    start_mirror(first, second, "db", "monday")
+    for name in contents:
+        contents[name] = change_volume(first, name, contents[name], [1])
+        first.run("mirror", "demote", name)
+    wait_until(lambda: get_mirror(second, "db")["last_snapshot"] != "monday", "the final pull")
+    assert second.run_json("mirror", "promote", "db", "--force")["omitted_volumes"] == []
+    for name, expected in contents.items():
+        assert_contents(second.connect(name), expected)
+
+
 @pytest.mark.parametrize("is_source_lost", [False, True])
 def test_secondary_that_a_pull_has_filled_is_promoted(start_cluster, is_source_lost):
     first, second = start_cluster(**SITE_OPTIONS, disk_size="128MiB"), start_cluster(**SITE_OPTIONS)

@@ -72,18 +72,23 @@ Result<void> make_secondary(VolumeRecord& volume, const SetMirrorRoleRequest& re
 /// the others. It then counts as new.
 void forget_earlier_snapshots(std::span<VolumeRecord> members, const std::string& target) {
   // Only a present or demoted secondary has a source. Its snapshot keeps its contents.
-  const auto is_pulled = [](const VolumeRecord& volume) {
-    return !volume.mirror.source.empty() && volume.mirror.last_snapshot != Uuid();
+  const auto find_pulled_snapshot = [](const VolumeRecord& volume) {
+    return volume.mirror.source.empty() ? nullptr
+                                        : find_snapshot(volume, volume.mirror.last_snapshot);
   };
-  std::optional<SnapshotRecord> latest;
+  // Only a snapshot of the group shows that a member was absent. Members that the source has
+  // demoted one by one have final snapshots of their own.
+  const SnapshotRecord* latest = nullptr;
   for (const VolumeRecord& volume : members) {
-    const SnapshotRecord* last = find_snapshot(volume, volume.mirror.last_snapshot);
-    if (last == nullptr || !is_pulled(volume) || volume.mirror.target != target) continue;
-    if (!latest || last->creation_time > latest->creation_time) latest = *last;
+    const SnapshotRecord* last = find_pulled_snapshot(volume);
+    if (last == nullptr || last->group != target) continue;
+    if (latest == nullptr || last->creation_time > latest->creation_time) latest = last;
   }
+  if (latest == nullptr) return;
   for (VolumeRecord& volume : members) {
-    if (!latest || !is_pulled(volume) || volume.mirror.last_snapshot.high == latest->uuid.high)
-      continue;
+    const SnapshotRecord* last = find_pulled_snapshot(volume);
+    if (last == nullptr || last->uuid.high == latest->uuid.high) continue;
+    if (volume.mirror.target == target && last->creation_time > latest->creation_time) continue;
     volume.mirror.last_snapshot = {};
     if (!volume.transfer) await_pull(volume);
   }
