@@ -97,6 +97,19 @@ Result<void> check_head_access(const VolumeRecord& volume, const OpenOptions& op
   return check_complete(volume);
 }
 
+/// Fails a writable open of a shared volume if a replica or the token is later than the `cached`
+/// record. A session from that record would be fenced, although its connections may write.
+Result<void> check_no_missed_fence(const VolumeRecord& cached, const OpenOptions& options,
+                                   Generation replica_generation) {
+  if (!cached.is_shared || options.is_read_only || options.is_query) return {};
+  if (replica_generation <= cached.generation && options.token.limit <= cached.sessions.last_claim)
+    return {};
+  return make_error(ErrorCode::unavailable,
+                    "a writable open of shared volume '{}' needs a controller: it has been fenced "
+                    "since the cached generation={}",
+                    cached.name, std::to_underlying(cached.generation));
+}
+
 }  // namespace
 
 struct VolumeClient::State {
@@ -153,7 +166,8 @@ struct VolumeClient::State {
   /// other volume gets the name while such a quorum can be unaware of its release. Also learns of
   /// growth. With `needs_head`, it fails if the volume has become partial since its record was
   /// cached, or can have grown further; both begin only once every such quorum knows of them.
-  Task<Result<void>> confirm_name(const std::string& name, bool needs_head) {
+  /// Returns the highest generation that the quorum knows.
+  Task<Result<Generation>> confirm_name(const std::string& name, bool needs_head) {
     const VolumeKey key = volume_keys.at(name);
     const std::shared_ptr<CachedVolume> volume = volumes.at(key).cached;
     const Result<ObservedSize> observed = co_await run_with_timeout(
@@ -167,7 +181,7 @@ struct VolumeClient::State {
       const bool is_growing = observed->revision >= volume->get_revision()
                                   ? observed->is_growing
                                   : record.growth_revision != Revision::none;
-      if (!needs_head || (!is_partial && !is_growing)) co_return {};
+      if (!needs_head || (!is_partial && !is_growing)) co_return observed->generation;
       co_return make_error(ErrorCode::unavailable,
                            "opening volume '{}' needs a controller: its replicas have it as {}",
                            name, is_partial ? "partial" : "growing");
@@ -428,8 +442,11 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     if (response.error().code == ErrorCode::not_found) state_->volume_keys.erase(name);
     co_return std::unexpected(response.error());
   } else {
-    EVAC_CO_TRY(co_await state_->confirm_name(name, path.snapshot_name.empty()));
+    const Generation replica_generation =
+        EVAC_CO_TRY(co_await state_->confirm_name(name, path.snapshot_name.empty()));
     options.is_read_only |= state_->readers.contains(options.client);
+    EVAC_CO_TRY(check_no_missed_fence(state_->get_volume(name).cached->get_record(), options,
+                                      replica_generation));
   }
 
   OpenedVolume& volume = state_->get_volume(name);

@@ -229,6 +229,45 @@ TEST_F(RefusedWriteTest, SharedWriteAfterAFenceThatFollowsAConnectionResetIsRefu
   });
 }
 
+TEST_F(RefusedWriteTest, GatewayThatMissedAFenceOpensNoSharedVolumeForWriting) {
+  run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const CreateVolumeRequest request{"volume", kExtentSize, true};
+    extent.volume = EVAC_CO_TRY(co_await gateway.get_controllers().call(request)).id;
+    const Connection writer = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    co_await writer->close();
+    co_await fence_from_another_host();
+    const OpenOptions later_token{.token = make_session_token(get_record())};
+    for (const OpenOptions& options : {OpenOptions{}, later_token}) {
+      const auto opened = co_await gateway.open_volume("volume", options);
+      EXPECT_TRUE(!opened && opened.error().code == ErrorCode::unavailable);
+    }
+    EXPECT_TRUE(co_await gateway.open_volume("volume", {.is_read_only = true}));
+    reconnect_controllers();
+    co_await sleep_for(kStartTime);
+    const Connection later_writer =
+        EVAC_CO_TRY(co_await gateway.open_volume("volume", later_token));
+    co_return co_await later_writer->write(0, make_block(2));
+  });
+}
+
+TEST_F(RefusedWriteTest, TokenThatIsLaterThanTheCachedRecordOfASharedVolumeNeedsAController) {
+  run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const CreateVolumeRequest request{"volume", kExtentSize, true};
+    extent.volume = EVAC_CO_TRY(co_await gateway.get_controllers().call(request)).id;
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
+    OpenOptions options{.token = make_session_token(get_record())};
+    stop_controllers();
+    const Connection writer = EVAC_CO_TRY(co_await gateway.open_volume("volume", options));
+    EVAC_CO_TRY(co_await writer->write(0, make_block(2)));
+    // As after a fence that has reached no replica yet.
+    options.token.limit = Generation{std::to_underlying(options.token.limit) + 1};
+    const auto opened = co_await gateway.open_volume("volume", options);
+    EXPECT_TRUE(!opened && opened.error().code == ErrorCode::unavailable);
+    co_return {};
+  });
+}
+
 TEST_F(RefusedWriteTest, ReplicasThatLagBehindTheFenceDoNotConfirmARefusal) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");
