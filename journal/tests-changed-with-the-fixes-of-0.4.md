@@ -202,3 +202,4 @@ No further test compares the names of two snapshots that can be from one second.
 - With the [fix of tfix-8](bugs/0.4-tfix-8-proxied-write-takes-volume.md), the expected failure `RunningWriterTest.ProxiedFirstWrite*` must pass. In `OnlyTheLatestConnectionOfATokenActivatesAgain`, the reader now closes before the guest is granted, and the guest must be superseded until then.
 - `UnavailableExtentTest` replaces `unavailable_extent_blocks_connection.py`, which passes. `firewall_defeats_connection_reset.py` is now in `fixed_bugs.txt`, also runs with IPv6, and checks that the gateway drops its capability.
   Its set-up failed once under load, because the gateway had no unread request. It now waits for the record of the connection, and for the stop of every thread, instead of sleeping.
+- The setup of `InterimDiskTest.DisksFormattedWithoutAMapTakePartInTheNextRebuild` moved into its fixture unchanged, so that the test of [slowly opening disks](bugs/0.4-final-ttools-5-second-rebuild-never-ends.md) shares it.

@@ -3,10 +3,10 @@
 namespace evac::simulation::interim_disk_test {
 namespace {
 
-using InterimDiskTest = MapRecoveryTest;
-
-TEST_F(InterimDiskTest, DisksFormattedWithoutAMapTakePartInTheNextRebuild) {
-  run_operator([&]() -> Task<Result<void>> {
+class InterimDiskTest : public MapRecoveryTest {
+ protected:
+  /// Formats half of the disks while the map is lost, rebuilds it, and fills "scans" with 2.
+  Task<Result<void>> rebuild_with_interim_disks() {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("first", 1, 1)).id;
     const std::vector<Machine*> new_servers = list_other_servers(list_members({id, 0}));
     co_await sleep_for(2s);
@@ -22,10 +22,66 @@ TEST_F(InterimDiskTest, DisksFormattedWithoutAMapTakePartInTheNextRebuild) {
     co_await sleep_for(2 * kStartTime);
     EVAC_CO_TRY(co_await create_filled_volume("scans", 2));
     co_await sleep_for(2s);
+    co_return {};
+  }
+};
 
+TEST_F(InterimDiskTest, DisksFormattedWithoutAMapTakePartInTheNextRebuild) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await rebuild_with_interim_disks());
     EXPECT_FALSE(load_map().get_cluster()->interim_ids.empty());
     replace_map();
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 2);
+  });
+}
+
+/// The parameter is the number of hard disks beside the flash device of each server.
+class InterimFlashTest : public MapRecoveryTest, public testing::WithParamInterface<size_t> {
+ protected:
+  InterimFlashTest()
+      : MapRecoveryTest({.server_count = 3,
+                         .rack_count = 3,
+                         .disks_per_server = GetParam(),
+                         .shards_per_server = 2,
+                         .disk_model = DiskModel::nearline,
+                         .extent_blocks = kExtentBlocks,
+                         .write_log = WriteLogOptions{.uses_hard_disks = false},
+                         .has_flash = true}) {}
+};
+
+TEST_P(InterimFlashTest, DisksThatAreBoundToItsRingOpenInTheNextRebuild) {
+  run_operator([&]() -> Task<Result<void>> {
+    co_await sleep_for(kStartTime);
+    stop_running_servers();
+    for (DiskSlot& slot : cluster.get_slots()) {
+      if (slot.path.ends_with("flash")) cluster.replace_disk(slot);
+    }
+    replace_map();
+    co_await start_servers(list_other_servers({}));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}, 1min));
+    co_await sleep_for(2 * kStartTime);
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, kExtentCount));
+
+    replace_map();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}, 1min));
+    co_return co_await expect_value("scans", 2);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(DiskCounts, InterimFlashTest, testing::Values(1, 2));
+
+TEST_F(InterimDiskTest, RebuildEndsAlthoughTheDisksOfBothIdsOpenSlowly) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await rebuild_with_interim_disks());
+    stop_running_servers();
+    for (DiskSlot& slot : cluster.get_slots()) cluster.inject_faults(slot, {.latency = 500ms});
+    replace_map();
+    co_await start_servers(list_other_servers({}));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}, 10min));
+    for (DiskSlot& slot : cluster.get_slots()) cluster.inject_faults(slot, {.latency = 0ms});
     co_return co_await expect_value("scans", 2);
   });
 }

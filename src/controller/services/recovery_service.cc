@@ -19,6 +19,9 @@ namespace {
 constexpr Duration kObservationTime = 5 * kHeartbeatInterval;
 /// A rebuild proceeds without disks that no extent needs once none has arrived for this long.
 constexpr Duration kArrivalTimeout = 10s;
+/// Above the time in which the shards start again, and the reports of their former instances
+/// expire.
+constexpr Duration kFirstAdoptionInterval = 8s;
 constexpr Duration kRefusalLifetime = 1min;
 constexpr Duration kOpeningTimeout = 1s;
 constexpr size_t kMaximumListedServers = 20;
@@ -139,12 +142,18 @@ Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& req
 
 Task<Result<void>> RecoveryService::adopt_cluster(ForeignDisk identity) {
   ClusterRecord cluster = *controller_.get_map().get_cluster();
-  if (!cluster.is_recovering) cluster.interim_ids.push_back(cluster.id);
+  if (!cluster.is_recovering) {
+    cluster.interim_ids.push_back(cluster.id);
+    adoption_interval_ = {};
+  }
   cluster.id = identity.cluster_id;
   cluster.extent_blocks = identity.extent_blocks;
   cluster.is_recovering = true;
   cluster.recovery_cause = "the map was lost";
-  return commit_cluster(std::move(cluster));
+  EVAC_CO_TRY(co_await commit_cluster(std::move(cluster)));
+  adoption_interval_ = std::max(2 * adoption_interval_, kFirstAdoptionInterval);
+  next_adoption_time_ = get_now() + adoption_interval_;
+  co_return {};
 }
 
 Task<Result<void>> RecoveryService::commit_cluster(ClusterRecord cluster) {
@@ -357,6 +366,12 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
     co_return make_error(ErrorCode::retry,
                          "waiting for the storage servers of cluster_id={} to start",
                          census.foreign_cluster.cluster_id);
+  }
+  is_adoption_deferred_ = (is_adoption_deferred_ || census.is_map_foreign) &&
+                          state.get_cluster()->is_recovering && get_now() < next_adoption_time_;
+  if (is_adoption_deferred_) {
+    co_return make_error(ErrorCode::retry, "waiting for the disks of cluster_id={} to open",
+                         state.get_cluster()->id);
   }
   if (census.is_map_foreign || state.get_cluster()->is_recovering) {
     EVAC_CO_TRY(co_await (census.is_map_foreign ? adopt_cluster(census.foreign_cluster)

@@ -39,6 +39,13 @@ class RecoveryService {
   ControllerState& controller_;
   Semaphore reconciliation_{1};
   std::optional<Refusal> refusal_;
+  /// A recovering map keeps an adopted id until `next_adoption_time_`. The interval doubles with
+  /// each adoption, because disks that are still opening do not count in the census.
+  Duration adoption_interval_{};
+  TimePoint next_adoption_time_;
+  /// A census since the latest adoption has favoured another id, so no rebuild starts before
+  /// `next_adoption_time_` either.
+  bool is_adoption_deferred_ = false;
 };
 
 }  // namespace evac

@@ -54,6 +54,14 @@ ShardIdentity DiskOpener::get_identity() const {
   return {options_.server, options_.shard_index, options_.advertised_address, shard_.instance};
 }
 
+bool DiskOpener::is_awaited_host(Uuid device) const {
+  const ClusterRecord& cluster = shard_.view.get_cluster();
+  return cluster.is_recovering && context_.write_log != nullptr &&
+         std::ranges::any_of(cluster.list_ids(), [&](Uuid cluster_id) {
+           return context_.write_log->is_host_missing(device, cluster_id);
+         });
+}
+
 const DiskRecord* DiskOpener::find_record(Uuid uuid) const {
   const auto found = std::ranges::find(records_.disks, uuid, &DiskRecord::uuid);
   return found != records_.disks.end() ? &*found : nullptr;
@@ -137,7 +145,8 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
         is_added && record != nullptr && record->is_lost()) {
       context_.survey.release_closed_disk(record->uuid);
     }
-    is_relocated = EVAC_CO_TRY(co_await check_disk_identity(path, *disk.superblock));
+    is_relocated =
+        EVAC_CO_TRY(co_await check_disk_identity(path, *disk.superblock, disk.is_awaited));
   } else {
     if (!is_added) EVAC_CO_TRY(co_await check_first_use(specification, disk.device != nullptr));
     EVAC_CO_TRY(co_await format_device(specification, is_added, disk));
@@ -202,8 +211,9 @@ Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::survey_path(
     }
     // Of two copies of a disk, the one at the recorded path is the original.
     if (record != nullptr && record->path == path) context_.survey.claim_disk(*uuid, path);
-    if (!shard_.view.get_cluster().has_id(superblock.cluster_id)) {
-      foreign_disks_[path] = {superblock.cluster_id, superblock.extent_blocks};
+    disk->is_awaited = is_awaited_host(*uuid);
+    if (!shard_.view.get_cluster().has_id(superblock.cluster_id) && !disk->is_awaited) {
+      foreign_disks_[path] = superblock;
     }
   }
   context_.survey.record_contents(path, uuid);
@@ -212,8 +222,9 @@ Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::survey_path(
   co_return disk;
 }
 
-Task<Result<bool>> DiskOpener::check_disk_identity(std::string path, store::Superblock superblock) {
-  if (!shard_.view.get_cluster().has_id(superblock.cluster_id)) {
+Task<Result<bool>> DiskOpener::check_disk_identity(std::string path, store::Superblock superblock,
+                                                   bool is_awaited) {
+  if (!shard_.view.get_cluster().has_id(superblock.cluster_id) && !is_awaited) {
     co_return make_error(ErrorCode::not_found, "the disk belongs to cluster_id={}, not to {}",
                          superblock.cluster_id, shard_.view.get_cluster().id);
   }
@@ -370,7 +381,13 @@ bool DiskOpener::is_path_vacated(const std::string& path) const {
 
 std::optional<ForeignDisk> DiskOpener::find_foreign_disk(const std::string& path) const {
   const auto found = foreign_disks_.find(path);
-  return found != foreign_disks_.end() ? std::optional(found->second) : std::nullopt;
+  if (found == foreign_disks_.end()) return std::nullopt;
+  return ForeignDisk{found->second.cluster_id, found->second.extent_blocks};
+}
+
+bool DiskOpener::has_awaited_foreign_disk() const {
+  return std::ranges::any_of(foreign_disks_,
+                             [&](const auto& disk) { return is_awaited_host(disk.second.uuid); });
 }
 
 }  // namespace evac

@@ -44,6 +44,8 @@ class DiskOpener {
   bool is_path_vacated(const std::string& path) const;
   /// Returns the other cluster whose disk was last found at `path`.
   std::optional<ForeignDisk> find_foreign_disk(const std::string& path) const;
+  /// True if a device that was found to be foreign has since become `is_awaited_host`.
+  bool has_awaited_foreign_disk() const;
   /// True if the device has not returned its superblock within kIdentificationTimeout.
   bool is_hung(const std::string& path) const { return hung_paths_.contains(path); }
 
@@ -53,14 +55,20 @@ class DiskOpener {
     std::unique_ptr<Device> device;
     /// Absent if the device is blank.
     std::optional<store::Superblock> superblock;
+    /// The result of `is_awaited_host` at the survey.
+    bool is_awaited = false;
   };
 
   ShardIdentity get_identity() const;
+  /// True if the map is recovering, and a disk of its cluster needs the ring on `device`. That
+  /// device is then of the same cluster, under an id that the recovery has yet to read from a disk.
+  bool is_awaited_host(Uuid device) const;
   Task<Result<IdentifiedDevice>> identify_device(DiskSpecification specification);
   /// Identifies the device without creating a file, and enters the result in the survey.
   Task<Result<IdentifiedDevice>> survey_path(DiskSpecification specification);
   /// Returns true if the map records the disk at another server.
-  Task<Result<bool>> check_disk_identity(std::string path, store::Superblock superblock);
+  Task<Result<bool>> check_disk_identity(std::string path, store::Superblock superblock,
+                                         bool is_awaited);
   Task<Result<void>> check_first_use(DiskSpecification specification, bool has_device);
   Task<Result<void>> format_device(DiskSpecification specification, bool is_added,
                                    IdentifiedDevice& disk);
@@ -74,7 +82,7 @@ class DiskOpener {
   bool is_name_verified_ = false;
   Signal name_verified_;
   std::set<std::string> hung_paths_;
-  std::map<std::string, ForeignDisk> foreign_disks_;
+  std::map<std::string, store::Superblock> foreign_disks_;
 };
 
 }  // namespace evac

@@ -841,6 +841,16 @@ TEST(HardDiskLogTest, BusyServerWithTwoDisksIsNotSlowerThanWithDirectWrites) {
   EXPECT_LE(logged_latency_ms, direct_latency_ms);
 }
 
+TEST(MissingHostTest, HostIsMissingOnlyForTheClusterIdOfItsDisk) {
+  const Uuid host{1, 1};
+  const Uuid cluster_id{2, 2};
+  WriteLog log({});
+  log.set_missing_hosts(Uuid{3, 3}, cluster_id, {host});
+  EXPECT_TRUE(log.is_host_missing(host));
+  EXPECT_TRUE(log.is_host_missing(host, cluster_id));
+  EXPECT_FALSE(log.is_host_missing(host, Uuid{4, 4}));
+}
+
 TEST(SmallRingTest, WritesDoNotWaitAfterRelocationsHaveUsedUpItsSpareFrames) {
   constexpr uint32_t kRunBlockCount = 7;
   LoggedServer server(3, /*has_flash=*/false, /*seed=*/0, 8 * kMiB);

@@ -26,7 +26,8 @@ void LogBindings::start_replay(std::vector<LogBinding> missing,
   std::erase_if(replayed_bindings_, [&](const LogBinding& binding) {
     return std::ranges::count(missing_bindings_, binding.stream, &LogBinding::stream) > 0;
   });
-  if (log_ != nullptr) log_->set_missing_hosts(layout_.uuid, list_missing_hosts());
+  if (log_ != nullptr)
+    log_->set_missing_hosts(layout_.uuid, layout_.cluster_id, list_missing_hosts());
 }
 
 Task<Result<void>> LogBindings::end_replay() {
@@ -59,7 +60,7 @@ void LogBindings::abandon_missing_rings() {
   append_position(get_first_frame());
   metadata_.get_journal().request_commit();
   publish_streams();
-  if (log_ != nullptr) log_->set_missing_hosts(layout_.uuid, {});
+  if (log_ != nullptr) log_->set_missing_hosts(layout_.uuid, layout_.cluster_id, {});
 }
 
 LogBindings::Binding* LogBindings::find_binding(uint64_t stream) {

@@ -161,15 +161,17 @@ bool WriteLog::is_stream_used(uint64_t stream) const {
       streams_, [&](const auto& disk) { return std::ranges::count(disk.second, stream) > 0; });
 }
 
-void WriteLog::set_missing_hosts(Uuid disk, std::vector<Uuid> hosts) {
+void WriteLog::set_missing_hosts(Uuid disk, Uuid cluster_id, std::vector<Uuid> hosts) {
   const std::scoped_lock lock(mutex_);
-  missing_hosts_[disk] = std::move(hosts);
+  missing_hosts_[disk] = {cluster_id, std::move(hosts)};
 }
 
-bool WriteLog::is_host_missing(Uuid host) const {
+bool WriteLog::is_host_missing(Uuid host, std::optional<Uuid> cluster_id) const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(
-      missing_hosts_, [&](const auto& disk) { return std::ranges::count(disk.second, host) > 0; });
+  return std::ranges::any_of(missing_hosts_, [&](const auto& disk) {
+    return (!cluster_id || disk.second.cluster_id == *cluster_id) &&
+           std::ranges::count(disk.second.hosts, host) > 0;
+  });
 }
 
 bool WriteLog::is_stream_needed(uint64_t stream) const {

@@ -142,10 +142,16 @@ class WriteLog {
   /// True if an open disk has the stream.
   bool is_stream_used(uint64_t stream) const;
   /// Sets the hosts of the rings that `disk` waits for, or has opened without.
-  void set_missing_hosts(Uuid disk, std::vector<Uuid> hosts);
-  bool is_host_missing(Uuid host) const;
+  void set_missing_hosts(Uuid disk, Uuid cluster_id, std::vector<Uuid> hosts);
+  /// With `cluster_id`, only the disks that were formatted with that id count.
+  bool is_host_missing(Uuid host, std::optional<Uuid> cluster_id = std::nullopt) const;
 
  private:
+  struct MissingHosts {
+    Uuid cluster_id;
+    std::vector<Uuid> hosts;
+  };
+
   void update_hosts();
   std::shared_ptr<store::RingHandle> take_next_host();
 
@@ -163,7 +169,7 @@ class WriteLog {
   /// What shortened turns have omitted.
   Duration skipped_time_{};
   std::map<Uuid, std::vector<uint64_t>> streams_;
-  std::map<Uuid, std::vector<Uuid>> missing_hosts_;
+  std::map<Uuid, MissingHosts> missing_hosts_;
   /// Whether each closed disk can be bound.
   std::map<Uuid, bool> closed_disks_;
   bool are_disks_known_ = false;
