@@ -1,6 +1,7 @@
 // A flash device that is unreadable after a crash of all servers, and returns intact.
 
 #include "simulation/scripted_extent.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation::late_ring_test {
 namespace {
@@ -87,6 +88,67 @@ TEST_F(LateRingTest, ServerFindsFlashDeviceThatDiedDuringItsScan) {
         co_await call_replica(client, entry.current[0], Generation::none, AcceptSalvageRequest{}));
     for (DiskSlot* slot : flash_slots) slot->faults = {};
     co_return co_await expect_lossless_acceptance(client);
+  });
+}
+
+/// Three servers that have no host for a ring yet.
+class InterruptedAdditionTest : public ScriptedExtentTest {
+ protected:
+  InterruptedAdditionTest()
+      : ScriptedExtentTest({.server_count = 3,
+                            .rack_count = 3,
+                            .disk_model = DiskModel::nearline,
+                            .extent_blocks = kExtentBlocks,
+                            .keeps_runtime_files = true,
+                            .write_log = WriteLogOptions{.uses_hard_disks = false}}) {
+    script_timeout = 10min;
+  }
+
+  void change_controller_links(const Machine& server, auto change_link) {
+    for (const Machine& controller : cluster.get_controllers()) {
+      (fabric.*change_link)(server.get_host(), controller.get_host());
+    }
+  }
+};
+
+TEST_F(InterruptedAdditionTest, CrashBeforeTheRegistrationLosesNoRing) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const DiskId disk = entry.current[0];
+    Machine& server = get_server(disk);
+    const AddDiskRequest request{.path = "added", .size_bytes = 64 * kMiB, .is_log_device = true};
+    const auto add_device = [&]() -> Task<void> {
+      RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
+      std::ignore = co_await connection.call(request);
+    };
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, 1));
+    TaskScope addition;
+    addition.spawn(add_device());
+    while (cluster.get_slots().back().path != request.path) co_await sleep_for(10us);
+    change_controller_links(server, &NetworkFabric::block_link);
+    for (uint8_t value = 2; value <= kLoggedValue; ++value) {
+      co_await sleep_for(kStartTime);
+      EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, value, value));
+    }
+    fabric.reset_connections(server.get_host(), 1);
+    for (Machine& machine : cluster.get_servers()) machine.stop_process(StopKind::kill);
+    change_controller_links(server, &NetworkFabric::unblock_link);
+    server.start_process();
+    co_await sleep_for(2min);
+    const ClusterStatus status =
+        EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{}));
+    EXPECT_KNOWN_FAILURE(
+        EXPECT_EQ(std::ranges::count(status.checks, "missing_write_log", &HealthCheck::code), 0));
+
+    co_await add_device();
+    co_await sleep_for(1min);
+    const ClusterStatus later_status =
+        EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{}));
+    EXPECT_EQ(std::ranges::count(later_status.checks, "missing_write_log", &HealthCheck::code), 0);
+    for (const size_t index : {1, 2}) get_server(entry.current[index]).start_process();
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kLoggedValue);
+    co_return {};
   });
 }
 
