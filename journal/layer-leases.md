@@ -59,4 +59,5 @@ An independent tester (a model) stopped the controllers, and cut one server off 
 With one controller down, they stalled for 1.8 to 6.6 s, until the member was replaced.
 
 That member receives the same messages if the controllers run elsewhere and have sealed a snapshot, even the volume's first. It can thus refuse in both cases, or let the snapshot change in the second. It refuses.
+A prototype accepted the write if its layer is in the member's last view. The tester's case then passed, but `IsolatedMemberAcceptsNoWriteAfterTheCreation` failed: a forged write entered a finished snapshot.
 The client could relay a confirmation of the peers, but only a signed one would be worth anything, and servers sign nothing. This stays open, with an expected failure in `LayerLeaseTest`.

@@ -12,6 +12,9 @@ A reconnection needs a commit, which etcd refuses under the alarm.
 | Read, and never write again | Nothing can record the refusal, so the token writes after its next reconnection. |
 | Fence the replicas with an uncommitted generation | Two gateways would choose the same one, and their ballots would collide. |
 
+**A failed attempt.** The first option was built: a token's open that gets no commit succeeds, and only reads. The tester's script then passed. But in a simulation without controllers, the new connection read a block,
+the former connection's delayed write was stored, and the next read returned other data. Nothing fences that write without a new generation. The code was not kept.
+
 So the reads wait, as without a controller. `evac status` names the alarm, and the launcher ends it once a defragmentation makes room.
 
 ## A client without keepalive (field-8)

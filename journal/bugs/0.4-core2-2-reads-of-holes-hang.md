@@ -12,8 +12,10 @@
 
 **Still open.** Holes that are not adjacent take one record each. `reads_of_holes_hang_beside_absent_server.py` now reads every other block, and is expected to fail.
 
+**A failed attempt.** Ballots of holes were allowed the whole index. That script then passed. With a volume of 4 GiB, the reads hung at 1,225 MiB instead of 306, again on both volumes (one run each).
+That is four times as far, and by then the index has no room left for the records of new blocks. The code was not kept.
+
 | Option, on paper | Flaw |
 |---|---|
-| Let ballots use more of the index | Moves the limit by a factor of three at most, and new blocks then get `ENOSPC`. |
 | Return a hole without a ballot | The absent member's write can be chosen later, and the block changes after its read. |
 | One ballot for all holes of an extent | Removes the cause, but needs promises for ranges in the protocol and its model. |

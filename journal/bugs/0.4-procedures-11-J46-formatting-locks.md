@@ -13,7 +13,9 @@ It expires after 30 s, and is renewed for a drive with a serial number. It needs
 |---|---|
 | Refuse a registration whose serial number is in service | Virtual machines and the units of an array share serial numbers, and the late write has already hit the first disk. |
 | Read the superblock again after a delay | It delays every addition, and a slower write defeats it. |
-| Let the lock within a server expire | The hung write can land later, on the disk that another path has formatted. |
+
+**A failed attempt.** A prototype let the lock within a server expire. The other drive was then added. But a simulation also hung one port of a drive at 30 moments, and added its second port. At the three moments
+just before the first write, the port's recovery overwrote the superblocks and journal pages of the disk in service, and the map had two disks for the drive. The code was not kept.
 
 **What remains.** A hung device without a serial number still blocks those of its size in its server; the error now names it. Across servers, such drives are unprotected at a server's start and after 30 s,
 and no drive is protected if the two servers reach no common controller of this release.

@@ -27,4 +27,14 @@ With a reserve of 2.5%, the space is missing below about 35 servers (calculated)
 needs its whole data, 56 MiB here, on disks that have 9.4 MiB. Only deleting acknowledged data would free more. The same count holds for operator-6, and for a full member that returns without room for the
 new blocks that it has missed. The space must be withheld before the outage, which is the last option above.
 
+**A failed attempt.** A prototype withheld the space by lowering each disk's limit for clients, which is 87.5%. Each script ran once on six disks.
+
+| Limit | Overwrites in the outage | operator-6 | Blocks that the cluster takes |
+|---|---|---|---|
+| 75% | 6 of 1,536 got `ENOSPC` | Passes | 1,536 |
+| 70% | All succeed | Passes | 1,420 |
+
+The cure thus costs this cluster a fifth of its capacity, and would make every cluster above that limit refuse new blocks after the upgrade. The two simulations of a full member's return can then no longer store their data.
+The code was not kept. An operator gets the same effect by keeping that much free.
+
 **Test.** `tests/known_bugs/scripts/full_cluster_overwrites_in_outage.py` is expected to fail.

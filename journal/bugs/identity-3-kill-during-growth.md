@@ -13,8 +13,9 @@ stalls one. A kill before that is an ordinary restart.
 
 **What remains.** Later requests can still be in progress during the resize, so a kill within their service time deadlocks.
 The driver offers no way to close that window: it cannot pause a device, a resize precedes the new socket in a reconfiguration,
-and a request timeout would close live connections. A helper process for the resize does not help, since the lock is the
-kernel's. One that keeps the socket and the requests could itself be killed. Neither was tried.
+and a request timeout would close live connections. One more process that keeps the socket and the requests could itself be killed.
+
+**A failed attempt.** A forked helper without the attachment's descriptors made the resize, so that the killed process could end. On Linux 6.12, the test below still found the device deadlocked, since the lock is the kernel's. The code was not kept.
 
 **Test.** `test_growth_with_an_outstanding_request`, with `is_killed_later`. For what remains,
 `test_kill_during_a_resize_that_waits_for_a_later_request` is expected to fail: its later request is a first write without controllers.

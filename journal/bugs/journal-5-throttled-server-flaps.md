@@ -23,4 +23,7 @@ disks and not CPU time, and each absence cancels the moves.
 | Heartbeats from another thread | Hide a shard that serves nothing |
 | Limit verifications and moves by the shard's queueing delay | Removes the cause, but adds a feedback loop to every repair, which needs measurements at scale |
 
+**A failed attempt.** A prototype of the last option ran one synchronization at a time on a thread whose timer of 5 ms was over 50 ms late. In three alternating runs of the script on a busy machine, the server went offline 5, 5 and 10 times with it,
+and 0, 10 and 20 times without. So the flapping remains, and the gain is within the noise. The code was not kept.
+
 **Test.** `tests/known_bugs/scripts/throttled_server_flaps.py` is expected to fail. It failed in 3 of 3 runs, and its control passed in 3 of 3.

@@ -19,5 +19,5 @@ that it mirrors use the reserve.
 **Cost.** One more transition if the former target is full too. No format changes.
 
 **Still open.** If neither disk can hold the extent, the overwrites of the missed blocks get `ENOSPC`, until the member has room for those
-blocks or another disk for the whole extent. The options are those of [the outage itself](full-cluster-outage.md).
+blocks or another disk for the whole extent. The options and a failed attempt are those of [the outage itself](full-cluster-outage.md).
 `MapStopsChangingIfNeitherDiskHasSpace` expects that failure.
