@@ -8,6 +8,7 @@ The results show correctness, and are no benchmark. [The check of 0.4](release-0
 | Find | State |
 |---|---|
 | [A mirror got a tenth of its volume's limit](bugs/0.4-archive-10-backup-takes-half-of-limit.md) beside a busy writer, and fell behind. It was a regression since 0.4.0. | Fixed |
+| [A moderately slow hard disk stalls writes](bugs/0.4-moderately-slow-disk-stalls-writes.md) for 6 to 11 s, as in 0.4.0. | Open |
 | [Concurrent tests of one cluster image reached each other](bugs/0.4-ci-clones-of-an-image.md). | Fixed in the tests |
 | The test of a crashed 0.4.0 had usually finished its drain before the crash. | [Fixed](#data-of-earlier-releases) |
 | The package's manual linked to the journal and the sources, which it lacks. | The installation replaces those links by their paths, and `test_package.py` checks the rest. |
@@ -20,6 +21,37 @@ These scripts are not part of the repository. Each starts real processes, and sh
 |---|---|---|---|---|
 | Order of writes, discarded writes, write logs, crashes, rebuilds | 47 | 46 | 0 | 1 |
 | Space, moves, ownership, operations | 84 | 81 | 3 | 0 |
+| Overload and scale | 7 | 2 | 0 | 5 |
+| Release 0.3 | 17 | 15 | 0 | 2 |
+| Release 0.2 | 204 | 171 | 2 | 31 |
+
+The open bugs were connectors-19, connectors-21, field-8, nbd-10 and the slow disk. Connectors-21 and nbd-10 have been fixed since, and their scripts pass on 357e4fff.
+
+Eleven scripts without a result passed after a change of their set-up:
+
+| Scripts | Change |
+|---|---|
+| `stale_controller accept-loss`, `disk_addition temporary-file`, `replugged_disk_refused_as_copy` | `disk fail --force` |
+| `known_recovery_limits lost-stripes`, `incomplete_recovery returning-disks` | They accept the exit status 1 of a creation in a full record space. |
+| `hung_device_blocks_thread`, in two modes | The present wording of a log line |
+| `revoke_misses_certificate_of_old_version` | A build of 896939c as its earlier program |
+| `exit_with_open_client` | An `io_timeout` above the 4 s that an open can wait |
+| `wrong_reads_discard_last_copy --mode batch` | `volume set-class`. The volume now gets the class of its three faulty disks, so their drain had no target, and the fault hit the script's final reads. |
+| `descriptor_shortage_blocks_rejoin` | It waits for longer than 15 s, which is what the detection takes in 0.4.0 too. It failed once, and passed twice without that. |
+
+The others count as no pass:
+
+| Scripts | Why | The project's test of the fault |
+|---|---|---|
+| Five of overload | Their cluster did not serve its load before the fault. They need six idle cores. | `ControllerOverloadTest`, `stalling_server_test.cc` |
+| `snapshot_records_block_server_start` | Its disks of 64 MiB cannot record 12,800 volumes, so a creation now fails. | `LargeRecordTest` |
+| `refused_write_survives_on_salvaged_disk` | Its set-up fails, as it did in 0.4.0. | `DiscardedWriteTest.WriteOnlyOnASalvagedDiskIsDiscardedByABallot` |
+| `emulated_drives replug` | It drains a disk that has no target of its class. | `test_zoned_drive_is_refused_and_replugged_drive_returns` |
+| Twelve that [did not fit 0.4.0](release-0.4-check.md#scripts-of-earlier-testers) | The same reasons | Those named there, which all still exist |
+| `invented_extent`, in two modes, and `fenced_client_writes_without_generation` | They send frames of an earlier wire format. | `test_client_isolation.py`, `test_forged_writes.py` |
+| Five of mixed releases before 0.4 | Those releases do not run beside this one. | `test_upgrade.py`, `test_cluster_images.py` |
+
+`offered_entry_hangs_servers` and `long_vector_exhausts_controller` also did not fit 0.4.0. If they passed here, a closed connection can be the reason.
 
 ## Data of earlier releases
 
@@ -32,7 +64,7 @@ No process compares release numbers. Only the format versions decide, and they s
 
 ## Commands of the README, and the package
 
-In a fresh clone of 93659eb5, on a machine that had the Debian packages and a compiler cache, `./demo.sh` and `./package.sh` passed.
+In a fresh clone of 93659eb5, on a machine that had the Debian packages and a compiler cache, `./demo.sh`, `./test.sh` (431 s) and `./package.sh` passed.
 Unpacked outside the checkout, and with an empty environment, the package's `evac-demo` drained a disk under load and verified every block. Its systemd units were checked, but not started.
 
 ## The web page and the manual

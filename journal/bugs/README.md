@@ -41,6 +41,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A late promotion let the base of the failback expire (archive-8)](0.4-archive-8-failback-base-expires.md)
 - [A loss that was accepted during a pull was never restored (tools2-1)](0.4-tools2-1-loss-during-transfer.md)
 - [A migrated guest wrote after `volume fence` (connectors-6)](0.4-connectors-6-guest-writes-after-fence.md)
+- [A moderately slow disk still stalls writes (evacuation-10, open)](0.4-moderately-slow-disk-stalls-writes.md)
 - [A mirror without any pull raised no check (backup-13)](0.4-backup-13-no-first-pull.md)
 - [A partitioned gateway reported the size from before a growth (J19)](0.4-J19-former-size-in-a-partition.md)
 - [A paused move blocked snapshots and trims (drains-4, drains-5)](0.4-drains-4-5-paused-move-blocks-sweep-and-floor.md)
