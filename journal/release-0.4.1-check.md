@@ -51,7 +51,7 @@ The others count as no pass:
 | `invented_extent`, in two modes, and `fenced_client_writes_without_generation` | They send frames of an earlier wire format. | `test_client_isolation.py`, `test_forged_writes.py` |
 | Five of mixed releases before 0.4 | Those releases do not run beside this one. | `test_upgrade.py`, `test_cluster_images.py` |
 
-`offered_entry_hangs_servers` and `long_vector_exhausts_controller` also did not fit 0.4.0. If they passed here, a closed connection can be the reason.
+`offered_entry_hangs_servers` and `long_vector_exhausts_controller` count as passed, but send such frames too. They prove little, and the same table names their tests.
 
 ## Data of earlier releases
 
