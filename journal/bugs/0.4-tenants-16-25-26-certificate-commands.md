@@ -13,6 +13,9 @@ For 25, matching prefixes only at separators would take volumes from issued cert
 For 26, a controller without the key serves nothing once another one uses it. `cluster up` therefore installs it only while no controller runs. It does nothing during a rotation,
 whose new authority would lack the key, or if a controller has other keys, which it would overwrite.
 
+A tester of the fixes (a model) lost a map with that: after an abandoned upgrade, a rotation by 0.3 deleted the authority's copy of the key, and a later rotation overwrote the controllers' copies.
+Renewals and rotations now keep every key that a controller has. The test is `test_rotation_keeps_a_key_that_only_the_controllers_have`.
+
 **26 stays open for a fleet**, whose certificate directory is outside its machines. These ways were worked out on paper, and not built:
 
 | Source of the key | Why not |

@@ -91,7 +91,9 @@ Result<void> write_credentials(const fs::path& certificate_directory, Certificat
   if (role == kControllerRole) {
     EVAC_TRY(write_identity(certificate_directory, kEtcdAuthorityName, request,
                             output / kEtcdCredentialsName));
-    EVAC_TRY(install_map_keys(certificate_directory, output / kEtcdCredentialsName));
+    EVAC_TRY(install_map_keys(certificate_directory,
+                              certificate_directory / request.identity.name / kEtcdCredentialsName,
+                              output / kEtcdCredentialsName));
   }
   request.is_server = !is_user_role(role);
   EVAC_TRY(write_identity(certificate_directory, get_authority_name(role), request, output));
@@ -265,7 +267,8 @@ Result<void> update_trusted_authorities(const fs::path& certificate_directory,
   if (role == kControllerRole) {
     EVAC_TRY(write_authority_file(certificate_directory, kEtcdAuthorityName,
                                   directory / kEtcdCredentialsName));
-    EVAC_TRY(install_map_keys(certificate_directory, directory / kEtcdCredentialsName));
+    EVAC_TRY(install_map_keys(certificate_directory, directory / kEtcdCredentialsName,
+                              directory / kEtcdCredentialsName));
   }
   return write_authority_file(certificate_directory, get_authority_name(role), directory);
 }

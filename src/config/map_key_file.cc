@@ -64,9 +64,12 @@ Result<void> create_map_keys(const std::filesystem::path& directory,
 }
 
 Result<void> install_map_keys(const std::filesystem::path& certificate_directory,
+                              const std::filesystem::path& former_directory,
                               const std::filesystem::path& etcd_credential_directory) {
   MapKeys keys = EVAC_TRY(read_map_keys(certificate_directory / kAuthoritiesName));
   add_other_keys(keys, EVAC_TRY(read_map_keys(certificate_directory / kOtherAuthoritiesName)));
+  // The installation also repairs a damaged file.
+  add_other_keys(keys, read_map_keys(former_directory).value_or(MapKeys()));
   return write_map_keys(etcd_credential_directory, keys);
 }
 
@@ -93,7 +96,7 @@ Result<void> introduce_map_key(
   }
   if (keys == MapKeys()) EVAC_TRY(create_map_keys(authorities, std::nullopt));
   for (const std::filesystem::path& directory : keyless_directories) {
-    EVAC_TRY(install_map_keys(certificate_directory, directory));
+    EVAC_TRY(install_map_keys(certificate_directory, directory, directory));
   }
   return {};
 }

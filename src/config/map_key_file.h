@@ -31,7 +31,10 @@ Result<void> create_map_keys(const std::filesystem::path& directory,
 
 /// Writes the keys of `certificate_directory` into `etcd_credential_directory`. The key of an
 /// authority that does not sign yet only decrypts, so all controllers have it before one uses it.
+/// The keys of `former_directory`, which those credentials replace, stay for decryption: a rotation
+/// by release 0.3 deletes the authority's copy.
 Result<void> install_map_keys(const std::filesystem::path& certificate_directory,
+                              const std::filesystem::path& former_directory,
                               const std::filesystem::path& etcd_credential_directory);
 
 /// Creates and installs the first key of a certificate directory from before release 0.4, or

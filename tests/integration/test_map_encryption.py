@@ -103,6 +103,20 @@ def test_rotations_introduce_and_replace_the_key(start_cluster):
         assert list_volume_names(cluster) == names
 
 
+def test_rotation_keeps_a_key_that_only_the_controllers_have(start_cluster):
+    cluster = start_small_cluster(start_cluster)
+    cluster.run("volume", "create", "scans", "--size", "1MiB")
+    # A rotation by release 0.3 does this after an abandoned upgrade.
+    (cluster.directory / "certificates" / "authority" / "map-keys").unlink()
+    paths = list(cluster.directory.glob("certificates/controller-*/etcd/map-keys"))
+    key = paths[0].read_text().split()[1]
+    for step in ("trust", "reissue", "retire"):
+        cluster.run("certificates", "rotate", step, "--force")
+        assert all(key in path.read_text() for path in paths)
+    restart_cluster(cluster)
+    assert list_volume_names(cluster) == {"scans"}
+
+
 def test_controller_without_the_key_says_so_and_changes_nothing(start_cluster):
     cluster = start_small_cluster(start_cluster)
     cluster.run("volume", "create", "scans", "--size", "1MiB")
