@@ -24,4 +24,5 @@ The comparison now also runs in the demotion that begins a forced promotion. It 
 The test is `test_forced_promotion_omits_a_member_that_is_restored_on_the_secondary`.
 
 A first version compared any last snapshots, and a tester of the fixes (a model) lost a member with it: volumes that the source demotes one by one have final snapshots of their own.
-Only a later snapshot of the group now shows that a member was absent. The test is `test_forced_promotion_keeps_members_that_the_source_has_demoted_one_by_one`.
+A second one counted only snapshots of the group, and mixed instants again when the only remaining member had a snapshot of its own.
+All last snapshots now count, except those that one pull has delivered under one name, and final ones. The test is `test_forced_promotion_keeps_members_that_the_source_has_demoted_one_by_one`.

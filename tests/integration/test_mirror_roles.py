@@ -189,15 +189,17 @@ def test_forced_promotion_omits_a_member_that_has_returned_to_the_group(sites, h
     assert (result["snapshot"], result["omitted_volumes"]) == ("tuesday", ["log"])
 
 
-def test_forced_promotion_omits_a_member_that_is_restored_on_the_secondary(sites):
+@pytest.mark.parametrize("target, names", [("db", ["data", "index", "log"]),
+                                           ("data", ["data", "log"])])
+def test_forced_promotion_omits_a_member_that_is_restored_on_the_secondary(sites, target, names):
     first, second = sites
-    for name in "data", "index", "log":
+    for name in names:
         first.create_volume(name, MIB)
-    first.run("group", "create", "db", "data", "index", "log")
+    first.run("group", "create", "db", *names)
     start_mirror(first, second, "db", "monday")
     for site in sites:
         site.run("volume", "delete", "log")
-    first.run("snapshot", "create", "db/tuesday")
+    first.run("snapshot", "create", f"{target}/tuesday")
     wait_for_pull(second, "db", "tuesday")
     second.run("volume", "restore", "log")
     result = second.run_json("mirror", "promote", "db", "--force")

@@ -68,6 +68,19 @@ Result<void> make_secondary(VolumeRecord& volume, const SetMirrorRoleRequest& re
   return {};
 }
 
+/// True if the last snapshots of two members fit together. `latest` is not the earlier one.
+bool is_same_instant(const SnapshotRecord& snapshot, const SnapshotRecord& latest) {
+  if (snapshot.uuid.high == latest.uuid.high) return true;
+  if (!latest.group.empty()) return false;
+  // The members of a source that is no primary can have snapshots of their own. One pull gives its
+  // copies one name, and a final snapshot stays current.
+  const auto is_final = [](const SnapshotRecord& record) {
+    return record.name.starts_with("demoted-");
+  };
+  return (snapshot.group.empty() && snapshot.name == latest.name) ||
+         (is_final(snapshot) && is_final(latest));
+}
+
 /// A member that has returned to its group can have the last snapshot of an earlier instant than
 /// the others. It then counts as new.
 void forget_earlier_snapshots(std::span<VolumeRecord> members, const std::string& target) {
@@ -76,19 +89,16 @@ void forget_earlier_snapshots(std::span<VolumeRecord> members, const std::string
     return volume.mirror.source.empty() ? nullptr
                                         : find_snapshot(volume, volume.mirror.last_snapshot);
   };
-  // Only a snapshot of the group shows that a member was absent. Members that the source has
-  // demoted one by one have final snapshots of their own.
   const SnapshotRecord* latest = nullptr;
   for (const VolumeRecord& volume : members) {
     const SnapshotRecord* last = find_pulled_snapshot(volume);
-    if (last == nullptr || last->group != target) continue;
+    if (last == nullptr || volume.mirror.target != target) continue;
     if (latest == nullptr || last->creation_time > latest->creation_time) latest = last;
   }
   if (latest == nullptr) return;
   for (VolumeRecord& volume : members) {
     const SnapshotRecord* last = find_pulled_snapshot(volume);
-    if (last == nullptr || last->uuid.high == latest->uuid.high) continue;
-    if (volume.mirror.target == target && last->creation_time > latest->creation_time) continue;
+    if (last == nullptr || is_same_instant(*last, *latest)) continue;
     volume.mirror.last_snapshot = {};
     if (!volume.transfer) await_pull(volume);
   }
