@@ -22,4 +22,15 @@ No write failed, and the longest took 512 ms. A client with a connection for eac
 
 ## J36: a fork while the application starts a thread
 
-Not tried. The fault is [in glibc 2.36](ci-5-fork-during-thread-start.md), between two calls of the application, and hits any thread that the child starts.
+The fault is [in glibc 2.36](ci-5-fork-during-thread-start.md), and hits any thread that the child starts on a cached stack. A stress program had three threads that start and join threads with dynamic thread-local storage, while the main thread forks.
+To force the race, it slept for 2 ms after each `free` within `pthread_create`.
+
+| The child | Crashes, unforced | Crashes, forced |
+|---|---|---|
+| Starts a thread without the library | 7 of 30,000 | 838 of 1,000 |
+| Opens a client | 0 of 30,000 | 827 of 1,000 |
+| Opens a client, with the fix | 0 of 30,000 | 0 of 1,000 |
+
+**Fix.** In a forked child, the library's threads map their own stacks (`Thread`). Other processes keep glibc's. The application's own threads in the child remain exposed.
+
+**Test.** `ThreadStartTest.ForkedChildReusesNoCachedStack`

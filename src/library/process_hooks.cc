@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/fork_guard.h"
+#include "base/thread.h"
 #include "net/stream_sockets.h"
 #include "runtime/worker_pool.h"
 
@@ -32,6 +33,7 @@ std::atomic<bool> has_cleanup_started = false;
   ::pthread_atfork(ForkGuard::block_other_threads, ForkGuard::unblock_in_parent, [] {
     ForkGuard::unblock_in_child();
     evac::close_inherited_stream_sockets();
+    evac::Thread::record_fork();
     ++fork_count;
   });
 }

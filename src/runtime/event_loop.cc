@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <array>
 #include <span>
-#include <thread>
+#include <system_error>
 
-#include "base/fork_guard.h"
 #include "base/signal_blocker.h"
+#include "base/thread.h"
 
 namespace evac {
 namespace {
@@ -85,15 +85,14 @@ Task<void> EventLoop::run_on_new_thread(std::move_only_function<void()> function
   call->function = std::move(function);
   const auto start_thread = [&] {
     const SignalBlocker blocker;
-    const ForkGuard guard;
     try {
-      std::thread([call] {
+      Thread::start_detached([call] {
         // Whatever the function holds, such as a file's lock, is released before the caller
         // resumes.
         std::exchange(call->function, nullptr)();
         const std::scoped_lock lock(call->mutex);
         if (call->loop != nullptr) call->loop->post([call] { call->completed.notify_all(); });
-      }).detach();
+      });
     } catch (const std::system_error&) {
       return false;
     }

@@ -2,25 +2,20 @@
 
 #include <sched.h>
 
-#include "base/fork_guard.h"
-
 namespace evac {
 
 EventLoopThread::EventLoopThread() {
   std::promise<EventLoop*> started;
   std::future<EventLoop*> started_loop = started.get_future();
-  {
-    const ForkGuard guard;
-    thread_ = std::jthread([this, started = std::move(started)]() mutable {
-      std::optional<EventLoop> loop;
-      try {
-        started.set_value(&loop.emplace());
-      } catch (const std::system_error&) {
-        return started.set_exception(std::current_exception());
-      }
-      while (!is_stopping_) loop->run_once(1h);
-    });
-  }
+  thread_.start([this, started = std::move(started)]() mutable {
+    std::optional<EventLoop> loop;
+    try {
+      started.set_value(&loop.emplace());
+    } catch (const std::system_error&) {
+      return started.set_exception(std::current_exception());
+    }
+    while (!is_stopping_) loop->run_once(1h);
+  });
   loop_ = started_loop.get();
 }
 

@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "base/thread.h"
 #include "runtime/event_loop.h"
 
 namespace evac {
@@ -31,12 +32,12 @@ class EventLoopThread {
     return result.get();
   }
 
-  bool is_current_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
+  bool is_current_thread() const { return thread_.is_current(); }
 
  private:
   EventLoop* loop_ = nullptr;
   bool is_stopping_ = false;
-  std::jthread thread_;
+  Thread thread_;
 };
 
 /// Returns the number of cores on which this process may run.

@@ -9,9 +9,9 @@
 #include <condition_variable>
 #include <list>
 
-#include "base/fork_guard.h"
 #include "base/memory_pool.h"
 #include "base/signal_blocker.h"
+#include "base/thread.h"
 #include "runtime/event_loop_thread.h"
 
 namespace evac {
@@ -86,9 +86,8 @@ class WorkerJob::Pool {
  private:
   void start_thread() {
     const SignalBlocker blocker;
-    const ForkGuard guard;
     try {
-      std::thread([this] { run_jobs(); }).detach();
+      Thread::start_detached([this] { run_jobs(); });
     } catch (const std::system_error&) {
       return;
     }

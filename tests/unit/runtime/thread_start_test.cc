@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <future>
 
 #include "base/fork_guard.h"
+#include "base/thread.h"
 #include "runtime/event_loop_thread.h"
 
 namespace evac::thread_start_test {
@@ -27,6 +29,24 @@ TEST(ThreadStartTest, BlockingCallDoesNotStartDuringAFork) {
     EventLoop loop;
     loop.run(loop.run_blocking([] {}));
   }));
+}
+
+/// Returns the number of threads that have started on a stack of glibc's cache.
+int count_reused_stacks_after_fork() {
+  const pthread_t cached = std::async(std::launch::async, ::pthread_self).get();
+  Thread::record_fork();
+  // The descriptor of a thread lies in its stack.
+  int reused_count = EventLoopThread().call(::pthread_self) == cached ? 1 : 0;
+  EventLoop loop;
+  for (int count = 0; count < 100; ++count) {
+    loop.run(loop.run_blocking([&] { reused_count += ::pthread_self() == cached ? 1 : 0; }));
+  }
+  return reused_count;
+}
+
+TEST(ThreadStartTest, ForkedChildReusesNoCachedStack) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(std::_Exit(count_reused_stacks_after_fork()), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace
