@@ -216,3 +216,12 @@ Clients requested about 15,000 replacements in all, where release 0.4 had 10,000
 - A barrier let the first fill of 495 servers begin when a sixth of the disks had registered. Repeating the start cost a quarter of that run.
 - A load generator on a starved machine cannot send its open loop, and its backlog then sets the p99 of all requests. The median client's p99 is the useful figure.
 - `evac disk undrain` takes many seconds to end the moves, and some complete, so it cannot repeat a drain. A copy of all data directories after the fill can, in 5 s.
+
+# Before release 0.4.1
+
+## Questions
+
+These were written before their runs. Both concern fixes that only the simulation and one machine have confirmed.
+
+8. On 50 servers with TLS, is the write p99 before the flags back at that of release 0.4, now that [a chronically late server loses its written extents](bugs/0.4-scale-2-starved-server-keeps-extents.md)? What is the rate?
+9. On the largest cluster that the remaining budget allows, do the copies [start at once](bugs/0.4-scale-1-repairs-wait-for-completions.md)? How much of the rate of 50 servers remains, and what does the loss of a rack cost?
