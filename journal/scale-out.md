@@ -225,3 +225,4 @@ These were written before their runs. Both concern fixes that only the simulatio
 
 8. On 50 servers with TLS, is the write p99 before the flags back at that of release 0.4, now that [a chronically late server loses its written extents](bugs/0.4-scale-2-starved-server-keeps-extents.md)? What is the rate?
 9. On the largest cluster that the remaining budget allows, do the copies [start at once](bugs/0.4-scale-1-repairs-wait-for-completions.md)? How much of the rate of 50 servers remains, and what does the loss of a rack cost?
+10. After that run had collapsed: do 36 servers with equally weak controllers reproduce the collapse, and does a window of replacements end it? One machine could not tell, because other work starved the servers too.
