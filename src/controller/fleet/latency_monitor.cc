@@ -5,6 +5,9 @@
 namespace evac {
 namespace {
 
+/// So many ages of waiting requests count as one more report. An overload would otherwise make
+/// every report a hundred times as expensive.
+constexpr size_t kAgesPerReport = 64;
 constexpr Duration kIntervalLength = 100ms;
 constexpr size_t kMaximumIntervals = kLatencyWindow / kIntervalLength + 1;
 constexpr double kTargetReportRate = 1000;
@@ -36,6 +39,8 @@ Duration LatencyMonitor::record_report(const ReportLatencyRequest& report,
   interval.writes.merge(report.writes);
   ++interval.report_count;
   for (const VolumeReport& volume : report.volumes) {
+    interval.report_count +=
+        (volume.reads.waiting_times.size() + volume.writes.waiting_times.size()) / kAgesPerReport;
     interval.failure_count += volume.reads.failure_count + volume.writes.failure_count;
     traffic_.record_report(volume, connection_number, now + 2 * pause_ + kReportTimeout);
   }
