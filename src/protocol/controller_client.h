@@ -1,27 +1,19 @@
 #pragma once
 
-#include <deque>
 #include <string>
 #include <vector>
 
 #include "net/rpc/rpc_client.h"
 #include "protocol/method.h"
 #include "protocol/volume_paging.h"
-#include "runtime/semaphore.h"
 
 namespace evac {
-
-/// How many requests for replacements a controller can have from one client or shard, including
-/// those that their callers have abandoned. A shard's heartbeats queue behind its requests.
-inline constexpr size_t kClientReplacementWindow = 64;
-inline constexpr size_t kShardReplacementWindow = 4;
 
 /// Sends a request to whichever controller answers. Requests are idempotent, so one that is not
 /// answered soon is also sent to the next controller.
 class ControllerClient {
  public:
-  ControllerClient(RpcClientPool& connections, const std::vector<std::string>& addresses,
-                   size_t replacement_window = kClientReplacementWindow);
+  ControllerClient(RpcClientPool& connections, const std::vector<std::string>& addresses);
 
   /// Retries while controllers are unavailable or give a retry hint, for at most `timeout`; longer
   /// if a controller reports overload. All clients send requests with an equal `affinity` to the
@@ -79,9 +71,6 @@ class ControllerClient {
 
   Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request, Duration timeout,
                                       size_t first_index);
-  /// Keeps `permit` until the controller answers or the connection fails, also if it is cancelled.
-  Task<Result<Frame>> exchange_in_window(size_t index, uint16_t method, Encoder request,
-                                         std::shared_ptr<Semaphore::Permit> permit);
   size_t choose_first_index(std::optional<uint64_t> affinity) const;
 
   std::vector<RpcClient*> connections_;
@@ -93,9 +82,6 @@ class ControllerClient {
   size_t preferred_index_;
   size_t source_index_ = preferred_index_;
   uint64_t invocation_id_ = 0;
-  /// One for each controller.
-  std::deque<Semaphore> replacement_windows_;
-  TaskScope window_exchanges_;
 };
 
 }  // namespace evac

@@ -18,7 +18,7 @@ struct ShardState {
   ShardState(Network& network, const std::vector<std::string>& controller_addresses,
              uint64_t process_id = 0)
       : connections(network),
-        controllers(connections, controller_addresses, kShardReplacementWindow),
+        controllers(connections, controller_addresses),
         directory(controllers, connections),
         instance{.high = process_id, .low = get_random().draw_uuid().low},
         copy_target(network) {}

@@ -85,8 +85,6 @@ struct RpcServer::Connection : RpcPeer {
   /// The number of servers whose limits the connection has.
   size_t server_count = 1;
   bool is_bulk = false;
-  /// See set_held_request.
-  bool skips_turns = false;
   /// The header of a frame has arrived, but not its end.
   bool is_receiving_frame = false;
   uint64_t sent_frame_count = 0;
@@ -265,7 +263,7 @@ Task<Result<void>> RpcServer::receive_requests(std::shared_ptr<Connection> conne
     AcceptedRequest request{connection, frame->method, frame->call_id,
                             frame->body.size() + frame->payload.size(), connection->cluster_id};
     connection->active_bytes += request.size;
-    if (low_priority_methods_.contains(frame->method) && !connection->skips_turns &&
+    if (low_priority_methods_.contains(frame->method) &&
         ++connection->low_priority_count % kRequestsPerTurn == 0) {
       const Semaphore::Permit turn = co_await turns_.acquire();
       co_await yield_round();
@@ -281,7 +279,6 @@ Task<Result<void>> RpcServer::receive_requests(std::shared_ptr<Connection> conne
 
 Task<void> RpcServer::serve_request(AcceptedRequest request, Frame frame) {
   Result<Encoder> response = co_await execute_request(request, frame, request.connection->memory);
-  if (response && request.method == held_method_) request.connection->skips_turns = true;
   request.send_response(response, frame.volume);
 }
 

@@ -105,8 +105,7 @@ class RpcServer {
     bulk_method_ = std::to_underlying(Request::kMethod);
   }
   /// While a request of this type is the only one of its connection, it causes no keepalive in its
-  /// first `hold_time`. Its clients need RpcClient::extend_silence_limit. Once one has succeeded,
-  /// the connection waits for no turn, which would delay the next one.
+  /// first `hold_time`. Its clients need RpcClient::extend_silence_limit.
   template <typename Request>
   void set_held_request(Duration hold_time) {
     held_method_ = std::to_underlying(Request::kMethod);
