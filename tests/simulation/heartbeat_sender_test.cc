@@ -3,6 +3,7 @@
 #include "server/heartbeat_sender.h"
 
 #include "net/rpc/rpc_server.h"
+#include "protocol/client_messages.h"
 #include "simulation/scripted_cluster.h"
 
 namespace evac::simulation::heartbeat_sender_test {
@@ -52,9 +53,8 @@ TEST_F(SupersededHeartbeatTest, IsAnsweredAtOnce) {
     co_await sleep_for(5s);
     RpcClient& controller =
         client.get_connections().get_client(cluster.get_controller_addresses()[0]);
-    HeartbeatRequest request{
-        .cluster_id = client.get_connections().get_cluster_id().value_or(Uuid()),
-        .shard_instance = get_random().draw_uuid()};
+    const Uuid cluster_id = EVAC_CO_TRY(co_await controller.call(ListVolumesRequest{})).cluster.id;
+    HeartbeatRequest request{.cluster_id = cluster_id, .shard_instance = get_random().draw_uuid()};
     request.revision = EVAC_CO_TRY(co_await controller.call(request)).revision;
     std::optional<Result<HeartbeatRequest::Response>> first_response;
     const auto send_heartbeat = [&]() -> Task<void> {
