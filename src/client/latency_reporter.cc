@@ -6,9 +6,6 @@ namespace evac {
 namespace {
 
 constexpr Duration kReportInterval = 200ms;
-/// The next report waits this long for every controller's answer, so that reports do not queue in
-/// front of the requests for replacements.
-constexpr Duration kDeliveryTimeout = 5s;
 /// A request is stalled after this long, plus a second for each MiB. A failover is much shorter.
 constexpr Duration kStallTimeout = 10s;
 
@@ -58,15 +55,12 @@ Task<void> LatencyReporter::send_report() {
   co_await sleep_for(kReportInterval);
   if (get_now() < pause_end_) co_await sleep_until(pause_end_);
   const ReportLatencyRequest report = take_report();
-  if (!report.volumes.empty()) co_await deliver_report(report);
   is_report_scheduled_ = false;
-  if (!pending_requests_.empty() || !volumes_.empty()) schedule_report();
-}
-
-Task<void> LatencyReporter::deliver_report(const ReportLatencyRequest& report) {
+  if (!pending_requests_.empty()) schedule_report();
+  if (report.volumes.empty()) co_return;
   std::vector<Task<Result<ReportLatencyRequest::Response>>> calls;
   for (RpcClient* connection : controllers_.get_connections()) {
-    calls.push_back(run_with_timeout(kDeliveryTimeout, connection->call(report)));
+    calls.push_back(connection->call(report));
   }
   Duration pause{};
   for (const auto& response : co_await wait_for_all(std::move(calls))) {

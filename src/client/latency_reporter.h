@@ -44,7 +44,6 @@ class LatencyReporter {
   RequestReport& get_report(VolumeId volume, RequestKind kind);
   ReportLatencyRequest take_report();
   Task<void> send_report();
-  Task<void> deliver_report(const ReportLatencyRequest& report);
 
   ControllerClient& controllers_;
   /// Its `volumes` are in `volumes_` until it is sent.

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "net/rpc/rpc_server.h"
-#include "server/heartbeat_sender.h"
 #include "server/membership.h"
 #include "server/omitted_records.h"
 #include "server/volume_space.h"
@@ -123,12 +122,32 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   shard.view.advance_revision(update);
 }
 
+/// Returns nothing if the request became outdated before it was answered.
+Task<std::optional<Result<HeartbeatRequest::Response>>> send_heartbeat(
+    ShardState& shard, RpcClient& controller, const HeartbeatRequest& request) {
+  std::optional<Result<HeartbeatRequest::Response>> response;
+  Signal ended;
+  const auto call_controller = [&]() -> Task<void> {
+    response = co_await controller.call(request);
+    ended.notify_all();
+  };
+  const auto detect_change = [&]() -> Task<void> {
+    if (shard.view.get_awaited_revision() == request.awaited_revision)
+      co_await shard.view.get_report_signal().wait();
+    ended.notify_all();
+  };
+  TaskScope tasks;
+  tasks.spawn(call_controller());
+  tasks.spawn(detect_change());
+  co_await ended.wait();
+  co_return response;
+}
+
 }  // namespace
 
 Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
   TimePoint next_health_time;
   std::string last_error;
-  HeartbeatSender sender(controller, shard.view);
   OmittedRecordFetcher omitted_records(controller);
   const std::vector<RpcClient*>& controllers = shard.controllers.get_connections();
   TimePoint& confirmation_time = shard.view_confirmation_times.at(
@@ -141,7 +160,7 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     request.has_other_source = &controller != &shard.controllers.get_update_source();
     request.accepts_omitted_records = true;
     const TimePoint send_time = get_now();
-    auto outcome = co_await sender.send_heartbeat(request);
+    auto outcome = co_await send_heartbeat(shard, controller, request);
     if (!outcome) continue;
     if (*outcome && (*outcome)->copies) {
       const Result<bool> is_complete =

@@ -141,8 +141,6 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
   session->heartbeat_tick = tick_;
   ++session->heartbeat_count;
   session->heartbeat_received.notify_all();
-  // Ends the superseded heartbeat, whose answer the shard awaits before it supersedes another.
-  session->map_changed.notify_all();
   if (!request.needs_snapshot) session->revision = request.revision;
   for (const DiskReport& report : request.disks) {
     if (report.disk == DiskId::none || std::to_underlying(report.disk) > disks_.size()) continue;

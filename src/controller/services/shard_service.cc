@@ -95,7 +95,7 @@ Task<Result<HeartbeatAnswer>> ShardService::answer_heartbeat(const HeartbeatRequ
     co_return make_update(request);
   }
   if (can_omit_update(request)) {
-    co_await session->heartbeat_received.wait_until(deadline);
+    co_await sleep_until(deadline);
     co_return HeartbeatAnswer{};
   }
   if (!request.needs_snapshot && !co_await wait_for_update(request, *session, deadline)) {
@@ -141,7 +141,7 @@ Task<bool> ShardService::wait_for_update(const HeartbeatRequest& request, ShardS
       co_await session.map_changed.wait_until(deadline)) {
     if (session.heartbeat_count != heartbeat_count) co_return false;
     const TimePoint push_time = controller_.replicas.reserve_map_push(deadline);
-    if (push_time > get_now()) co_await session.heartbeat_received.wait_until(push_time);
+    if (push_time > get_now()) co_await sleep_until(push_time);
   }
   co_return session.heartbeat_count == heartbeat_count;
 }
