@@ -134,7 +134,7 @@ All figures are measured. The machines have three cores, and their hosts took 8%
 
 ## 50 servers
 
-[Scale-out](../docs/reference/scale-out.md#50-servers) has the alternating runs. The steps to them ran once each, so differences of 20% mean little:
+The [alternating runs](#alternating-runs) follow. The steps to them ran once each, so differences of 20% mean little:
 
 | Build | 50%, 90% and all cutovers, s | Why the last were last |
 |---|---|---|
@@ -156,6 +156,26 @@ That transfer ignores the clients' latency, and does no checksums or disk I/O. T
 Now a client waits up to 500 ms for it, and rarely evicts it. That is the likely cause; the longer ping interval came in at the same time, and the two were not separated.
 Replacements are not reliably fewer either: 20 to 51 a second against 15 to 44, although most are now temporary. The next attempt should evict for good when a server's median delay is high, within a budget.
 The change stays, because the old behaviour is worse at full size: release 0.4 sent its controllers 1,000 to 4,000 requests a second without a fault, against about 180 replacements in the drain below.
+
+### Alternating runs
+
+33 of 1,000 disks with 197 GB drained, without TLS. The builds alternated on the same machines and data, three runs each, and no request failed.
+That build lacked the last two changes to the [restart of slow copies](../docs/operations/evacuation.md#slow-servers).
+
+| Figure | Release 0.4 | Between 0.4.0 and 0.4.1 | Target |
+|---|---|---|---|
+| 90% of the cutovers, s | 89, 119, 104 | 56, 56, 60 | |
+| The last cutover, s | Over 150, with 39 to 123 extents left | 71, 99, 90 | 60 |
+| MB/s per healthy disk | Under 1.4 | 2.9, 2.1, 2.3 | |
+| The median client's read p99 before the flags, ms | 57, 77, 73 | 159, 94, 163 | |
+| The same until 90%, ms | 72, 77, 76 | 197, 144, 210 | 1.25 times that |
+| Its write p99 before the flags, ms | 105, 171, 154 | 469, 369, 408 | |
+| The same until 90%, ms | 126, 144, 138 | 430, 342, 465 | 1.25 times that |
+| Clients with a request of over 2 s in the drain | 2, 4, 5 | 3, 9, 14 | 0 |
+| The longest request, s | 3, 37, 33 | 52, 48, 74 | 2 |
+
+The longest requests are those of a load generator whose own machine cannot keep up. The other clients' p99 is higher than with release 0.4, probably because
+extents [stay on a server that stalls](../docs/design/failure-detection.md#connections). The network's limit for the drain is 22 s. One run with TLS took 82 s for 205 GB, which is 2.6 MB/s per healthy disk. These runs precede the rule that moves written extents off a [chronically late](../docs/design/failure-detection.md#connections) server.
 
 ## Where the time goes: 495 servers, again
 
@@ -226,3 +246,65 @@ These were written before their runs. Both concern fixes that only the simulatio
 8. On 50 servers with TLS, is the write p99 before the flags back at that of release 0.4, now that [a chronically late server loses its written extents](bugs/0.4-scale-2-starved-server-keeps-extents.md)? What is the rate?
 9. On the largest cluster that the remaining budget allows, do the copies [start at once](bugs/0.4-scale-1-repairs-wait-for-completions.md)? How much of the rate of 50 servers remains, and what does the loss of a rack cost?
 10. After that run had collapsed: do 36 servers with equally weak controllers reproduce the collapse, and does a window of replacements end it? One machine could not tell, because other work starved the servers too.
+
+All figures are measured, with TLS and two threads a server. The first build is 707e5747.
+
+## Where the time goes: 50 servers
+
+| | First run | Second run |
+|---|---|---|
+| Elapsed | 70 s for 181 GB | 59 s for 176 GB |
+| Limit | About 20 s for the network, extrapolated from the earlier transfer beside the clients. The disks need 7 s. | The same |
+| First copy started, by target server: 50%, 90%, last | 0.2, 0.3, 1.1 s | 0.2, 0.3, 2.0 s |
+| Last copy read back | 46, 52, 69 s | 44, 55, 58 s |
+| Flagged disk empty | 48, 55, 70 s | 48, 57, 59 s |
+| Cutovers | 35, 46, 70 s | 35, 43, 59 s |
+| The median client until 90%, p50 / p99 | Reads 23 / 85 ms, writes 48 / 270 ms | Reads 24 / 80 ms, writes 49 / 141 ms |
+| Processors until 90% | 17% server, 5% load generator, 38% kernel and tunnel, 9% stolen, 32% idle | 16%, 5%, 36%, 9% and 35% |
+| A copy waits for | 65% the transfer, 19% its source, 7% the read-back, 4% its writes | The same |
+| Why the last were last | Restarted copies. The very last had left two targets, at 31 and 37 s before it ended. | Not traced |
+
+The write p99 before the flags was 92 and 135 ms, against 369 to 469 before the fix, and 105 to 171 in release 0.4. That answers question 8, but on other machines than those, and without alternation.
+The transfer and the tail still stand in the way of twice the limit. The last 1% of the extents took 9 to 20 s.
+
+## 375 servers: a collapse
+
+The remaining budget allowed 375 servers for one run. **It does not answer question 9, because the procedure had two mistakes.** Its barriers opened 20 s after 97% of the machines had arrived, also without the one that runs the operator's steps:
+
+- The volumes were created when about a sixth of the 7,500 disks had registered, so those disks got several times the load that they can serve.
+- The load ended before the flags, and the servers stopped before the rack's loss.
+
+The first mistake showed a bug. The clients offered 195,000 operations a second, and got 105,000 at first and 25,000 after a minute. Requests failed from 30 s on, at about 1,000 a second.
+Within 10 s, the controllers began to record running servers as `offline`: 21,000 such events in all, and one election. Their machines of four cores were saturated, and the controllers got 1.3 of those.
+Storage servers had 12,000 failed requests for replacements a second. No read was wrong, and the working set was verified afterwards. The cluster recovered once the load had ended.
+
+The drain then ran beside only the verification, and 10,000 remaining moves of that overload, which delayed its copies by about 18 s. Of 11,041 extents, 11 were left when the servers were stopped at 47 s. That is no rate under load.
+
+### Attempts
+
+36 servers reproduce the collapse if their volumes lie on six of them, and 18 busy loops leave each controller 0.1 of its two cores. The load is 19,800 operations a second for 40 s, and then its backlog.
+Three kinds of request have no bound, and each got one. The commits are named by their subjects:
+
+| Request | Why it grows | Commit |
+|---|---|---|
+| Replacements | Each waiting extent asks all controllers again every second, and abandoned requests stay queued in front of the heartbeats. | "Keep requests for replacements from queueing in front of heartbeats": 4 in flight for a shard and 64 for a client, and turns among the connections |
+| Heartbeats | A shard that sees a newer revision abandons its heartbeat, and sends a full one to every controller. That can happen at each commit, and with the highest priority. | "Send a controller at most two heartbeats at a time" |
+| Latency reports | They list the age of up to 1,024 waiting requests for each volume and kind, and do not await their answer. A profile of one main thread showed their decoding first. | "Pace latency reports by their answers and their size" |
+
+| Bounds | False `offline` events | Elections | Operations a second, from 20 to 60 s | Failed requests by then | MB/s into a controller |
+|---|---|---|---|---|---|
+| None, two runs | 1,240; 1,707 | 2; 0 | 6,200; 7,400 | 816; 26 | 1.3 to 1.9; 0.8 to 1.2 |
+| Replacements | 2,067 | 5 | 6,200 | 978 | 1.9 to 2.4 |
+| Replacements and heartbeats | 350 | 5 | 7,300 | 279 | 1.4 to 4.3 |
+| All three, two runs | 0; 1,264 | 0; 7 | 6,100; 8,500 | 1,552; 130 | 0.6 to 1.0; 0.6 to 0.9 |
+| Heartbeats and reports | 1,723 | 6 | 6,900 | 92 | 0.5 to 0.7 |
+| With six busy loops: none | 0 | 0 | 9,300 | 109 | 4.4 |
+| With six busy loops: all three | 0 | 1 | 7,700 | 513 | 1.2 |
+
+**None of them ended the collapse,** and the runs of one build differ as much as the builds do. Only the bytes fall reliably. With all three bounds, the better-provided controllers served the clients worse, in one run.
+So the three were removed again, except that [a large latency report counts as several](bugs/0.4-scale-3-overloaded-disks-collapse-controllers.md).
+
+The bounds on heartbeats and reports also shifted two simulated histories into known kinds of failure: a write timeout in a burst (seed 500000182), and a drain that keeps a slow source. The second takes 100 s instead of 8 in one of 20 histories without them too.
+
+**What stands in the way.** With the first two bounds, the connection threads of two controllers spent much of their time on TLS handshakes, because peers that hear nothing for 500 ms connect again. A backoff of those reconnections is untried.
+So is a limit on the rate at which a leader records disks as `offline` while its own threads are saturated. The emulation is also harsher than the large run, since the limits of 2,000 pushes and 1,000 reports a second do not scale down.
