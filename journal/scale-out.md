@@ -262,10 +262,10 @@ All figures are measured, with TLS and two threads a server. The first build is 
 | The median client until 90%, p50 / p99 | Reads 23 / 85 ms, writes 48 / 270 ms | Reads 24 / 80 ms, writes 49 / 141 ms |
 | Processors until 90% | 17% server, 5% load generator, 38% kernel and tunnel, 9% stolen, 32% idle | 16%, 5%, 36%, 9% and 35% |
 | A copy waits for | 65% the transfer, 19% its source, 7% the read-back, 4% its writes | The same |
-| Why the last were last | Restarted copies. The very last had left two targets, at 31 and 37 s before it ended. | Not traced |
+| Why the last were last | Restarted copies. The very last had left two targets, after 51 and 57 s. | Not traced |
 
 The write p99 before the flags was 92 and 135 ms, against 369 to 469 before the fix, and 105 to 171 in release 0.4. That answers question 8, but on other machines than those, and without alternation.
-The transfer and the tail still stand in the way of twice the limit. The last 1% of the extents took 9 to 20 s.
+The transfer and the tail still stand in the way of twice the limit. The last 1% of the extents took 9 to 21 s.
 
 ## 375 servers: a collapse
 
