@@ -43,8 +43,8 @@ The others count as no pass:
 
 | Scripts | Why | The project's test of the fault |
 |---|---|---|
-| Five of overload | Their cluster did not serve its load before the fault. They need six idle cores. | `ControllerOverloadTest`, `stalling_server_test.cc` |
-| `snapshot_records_block_server_start` | Its disks of 64 MiB cannot record 12,800 volumes, so a creation now fails. | `LargeRecordTest` |
+| Five of overload | Their cluster did not serve its load before the fault. They need six idle cores, and three did no better in a second attempt. | `ControllerOverloadTest`, `stalling_server_test.cc` |
+| `snapshot_records_block_server_start` | Its disks of 64 MiB cannot record 12,800 volumes, so a creation now fails. With 16 GiB, the fifth of 19 snapshots was refused for record space. | `LargeRecordTest` |
 | `refused_write_survives_on_salvaged_disk` | Its set-up fails, as it did in 0.4.0. | `DiscardedWriteTest.WriteOnlyOnASalvagedDiskIsDiscardedByABallot` |
 | `emulated_drives replug` | It drains a disk that has no target of its class. | `test_zoned_drive_is_refused_and_replugged_drive_returns` |
 | Twelve that [did not fit 0.4.0](release-0.4-check.md#scripts-of-earlier-testers) | The same reasons | Those named there, which all still exist |
