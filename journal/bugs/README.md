@@ -19,6 +19,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A deletion on the source rolled the secondary back (backup-2)](0.4-backup-2-secondary-goes-back.md)
 - [A deletion that had failed took effect when a partition healed (clients2-5)](0.4-clients2-5-failed-deletion-takes-effect.md)
 - [A device that died during its scan counted as an empty ring (followup-3)](0.4-followup-3-dead-device-reads-as-empty-ring.md)
+- [A disk hosts rings before its addition is registered (open)](0.4-seed-541000812-ring-on-unregistered-disk.md)
 - [A disk that could not store its replay never opened (writelog-1, writelog-4)](0.4-writelog-1-4-replay-keeps-disk-closed.md)
 - [A drain could not enter a class in two racks (drains-6)](0.4-drains-6-drain-cannot-enter-two-rack-class.md)
 - [A drain triples the write p99 of slow disks (site-7)](0.4-site-7-drain-delays-writes-on-slow-disks.md)
@@ -31,18 +32,20 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A forced promotion of a group mixed two snapshots (backup-8)](0.4-backup-8-promotion-by-name.md)
 - [A full record space lost and damaged snapshots](0.4-snapshots-2-full-record-space-loses-snapshots.md)
 - [A full server aborted after its restart (review-2)](0.4-review-2-full-server-aborts-at-restart.md)
+- [A gateway that had missed the fence of a shared volume refused later writers](0.4-final-tcore-1-missed-fence-refuses-shared-writer.md)
 - [A gateway without controllers opened a partial volume (snapshots-6, connectors-2)](0.4-snapshots-6-open-of-partial-volume.md)
 - [A group with a new member could not be promoted (field-5)](0.4-field-5-grown-group.md)
 - [A guest on a gateway's machine was named by the floating address (connectors-5)](0.4-connectors-5-floating-address-names-guest.md)
 - [A killed `volume detach` removed the device later (J48)](0.4-J48-killed-detach-removes-device.md)
 - [A killed guest kept its restart from writing (connectors-4)](0.4-connectors-4-killed-guest-blocks-its-restart.md)
+- [A killed guest's proxied first write took the volume (tfix-8)](0.4-tfix-8-proxied-write-takes-volume.md)
 - [A killed reader kept a writer from releasing its volume (connectors-12, core-4)](0.4-connectors-12-killed-reader-prevents-release.md)
 - [A large site confirmed a restored map without a possible write set](0.4-A12-restored-etcd-serves-old-data.md)
 - [A late promotion let the base of the failback expire (archive-8)](0.4-archive-8-failback-base-expires.md)
 - [A loss that was accepted during a pull was never restored (tools2-1)](0.4-tools2-1-loss-during-transfer.md)
 - [A migrated guest wrote after `volume fence` (connectors-6)](0.4-connectors-6-guest-writes-after-fence.md)
-- [A moderately slow disk still stalls writes (evacuation-10, open)](0.4-moderately-slow-disk-stalls-writes.md)
 - [A mirror without any pull raised no check (backup-13)](0.4-backup-13-no-first-pull.md)
+- [A moderately slow disk still stalls writes (evacuation-10, open)](0.4-moderately-slow-disk-stalls-writes.md)
 - [A partitioned gateway reported the size from before a growth (J19)](0.4-J19-former-size-in-a-partition.md)
 - [A paused move blocked snapshots and trims (drains-4, drains-5)](0.4-drains-4-5-paused-move-blocks-sweep-and-floor.md)
 - [A planned promotion lacked the last writes after an early `mirror start` (backup-11)](0.4-backup-11-early-mirror-start.md)
@@ -57,6 +60,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A read times out on three saturated hard disks (open)](0.4-seeds-375-564-read-timeout-in-burst.md)
 - [A reader disconnected a guest, or invalidated printed options (connectors-7, connectors-8)](0.4-connectors-7-8-reader-changes-other-sessions.md)
 - [A rebuild merged the copies of former members (procedures-3, procedures-4, J7, J8)](0.4-procedures-3-missing-entry-counts-as-membership.md)
+- [A rebuild never ended if devices had been formatted during an earlier loss of the map](0.4-final-ttools-5-second-rebuild-never-ends.md)
 - [A rebuild took the writes of one history for outdated](0.4-J6-floor-of-other-history-erases-blocks.md)
 - [A refused or failed revert left an intact volume partial (snapshots-8, snapshots-9, snapshots-10)](0.4-snapshots-8-9-10-revert-stays-partial.md)
 - [A refused session wrote after `volume unfence` (connectors-11, core-3)](0.4-connectors-11-refused-session-writes-again.md)
@@ -88,6 +92,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A stop left writes in the log, or looked clean although it was not (writelog-7, followup-5)](0.4-writelog-7-followup-5-unclean-stop.md)
 - [A target without the cluster kept the floating address (connectors-14)](0.4-connectors-14-fenced-target-keeps-address.md)
 - [A third site kept data beyond the end of a smaller snapshot (backup-1)](0.4-backup-1-stale-tail.md)
+- [A timed-out NVMe write replaced the host's later write (tclients-3)](0.4-tclients-3-repeated-nvme-write.md)
 - [A version floor caused two histories](0.4-procedures-13-floor-causes-two-histories.md)
 - [A version that was destaged after its snapshot's deletion was never freed (seed 750000035)](0.4-seed-750000035-destaged-version-is-never-freed.md)
 - [A write that got `ENOSPC` was read before its undo (tcore-2)](0.4-tcore-2-undone-write-is-read.md)
@@ -100,6 +105,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [An export left a hold that never ended (backup-14)](0.4-backup-14-export-leaks-hold.md)
 - [An export mixed text into its image, or replaced a new file (backup-10, backup-18)](0.4-backup-10-export-targets.md)
 - [An import purged the volume that another had just completed (backup-4)](0.4-backup-4-import-purges-complete-volume.md)
+- [An open that never wrote failed a reader's export](0.4-tclients-open-fails-export.md)
 - [An operator certificate alone destroyed a locked snapshot (tenants-1)](0.4-tenants-1-operator-destroys-locked-snapshot.md)
 - [An operator's `accept-salvage` damaged a locked snapshot (fixes3-4)](0.4-fixes3-4-operator-salvages-locked-snapshot.md)
 - [Blank disks hid a lost map](0.4-procedures-5-blank-disks-hide-lost-map.md)
@@ -117,8 +123,10 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [One verified copy remained for a minute after a power loss (A24)](0.4-A24-one-verified-copy-after-power-loss.md)
 - [One write after an incomplete rebuild dropped a locked snapshot](0.4-snapshots-14-incomplete-rebuild-drops-snapshot.md)
 - [Operations before a late replay (J15)](0.4-J15-late-replay.md)
+- [Overloaded disks make busy controllers record running servers as offline](0.4-scale-3-overloaded-disks-collapse-controllers.md)
 - [Overwrites returned extents to a drained disk (A25)](0.4-A25-overwrites-return-extents-to-drained-disk.md)
 - [Policies together exceeded the limit of snapshots](0.4-archive-7-policies-exceed-limit.md)
+- [Reads of an unavailable extent blocked their connection (connectors-21, J60)](0.4-connectors-21-waiting-reads-block-connection.md)
 - [Reads of holes waited for an absent server (core2-2, partly open)](0.4-core2-2-reads-of-holes-hang.md)
 - [Repairs and drains wait for as long as clients replace replicas](0.4-scale-1-repairs-wait-for-completions.md)
 - [Retired hard disks got new volumes, and kept those in the trash (field-3, field-7)](0.4-field-3-7-retirement-of-hard-disks.md)
@@ -128,13 +136,16 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [Snapshots failed beside a changing writer and a rolling restart (J57)](0.4-J57-sweep-misses-changing-writer.md)
 - [Submitted writes exhausted the memory of the library's process (connectors-16)](0.4-connectors-16-library-copies-exhaust-memory.md)
 - [The audit log lost operators' commands (tenants-6, tenants-12)](0.4-tenants-6-12-audit-log-loses-commands.md)
+- [The connections of one certificate exhausted a server's memory](0.4-access-connections-exhaust-server.md)
 - [The export of a shared volume had a state that never existed (backup-20, A8)](0.4-backup-20-shared-export.md)
 - [The fence of a failback stopped its pulls, and then its application (backup-6, archive-5)](0.4-backup-6-fence-stops-failback.md)
 - [The flash devices of retired servers kept the map unconfirmed (procedures-6, field-1)](0.4-procedures-6-retired-flash-blocks-map.md)
 - [The forecast and `volume set-class` ignored the space of a class (field-4, field-10)](0.4-field-4-10-space-of-classes.md)
 - [The import of a truncated pipe exited 0 (A4, backup-17)](0.4-backup-17-truncated-pipe.md)
+- [The last writer wrote again after a refusal at another address (open)](0.4-tclients-2-refused-writer-writes-again.md)
 - [The leases of refused writes kept space from other volumes (drains-9)](0.4-drains-9-refused-leases-starve-writes.md)
 - [The probe of a refusing server prevented its replacement (tfix-1)](0.4-tfix-1-probe-prevents-replacement.md)
+- [The pull of an earlier, larger snapshot read all its holes](0.4-ttools-reverse-pull-reads-holes.md)
 - [The rebuild of the map exceeded etcd's request size (review-4)](0.4-review-4-rebuild-exceeds-a-transaction.md)
 - [The release of a mistyped hold reported success (archive-12)](0.4-archive-12-release-of-absent-hold.md)
 - [The relief of overfull disks stalled (drains-8, drains-13)](0.4-drains-8-13-making-room-stalls.md)
@@ -144,11 +155,11 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [Three regressions of the fixes for missed snapshots](0.4-fixes2-1-2-3-regressions-of-unknown-limits.md)
 - [Trim records that snapshots retain filled the index (snapshots-4)](0.4-snapshots-4-retained-trims-fill-index.md)
 - [Two backup directories shared one hold (archive-11)](0.4-archive-11-directories-share-hold.md)
-- [Two tests of one cluster image exchanged data](0.4-ci-clones-of-an-image.md)
 - [Two doubtful cases were served instead of awaited (A5, J26, A6), and J13](0.4-A5-A6-old-value-instead-of-a-wait.md)
 - [Two failed listeners of etcd waited for each other](0.4-procedures-10-two-failed-listeners.md)
 - [Two misread reports of smartctl](0.4-field-11-12-smartctl-fields.md)
 - [Two servers formatted one drive, and a hung device blocked others](0.4-procedures-11-J46-formatting-locks.md)
+- [Two tests of one cluster image exchanged data](0.4-ci-clones-of-an-image.md)
 - [Volume records exceeded one message, so servers never started (snapshots-3, review-3, tenants-2)](0.4-snapshots-3-records-exceed-a-message.md)
 - [Waits of NBD clients that stay open (connectors-19, field-8, J52)](0.4-connectors-19-21-field-8-J52-open-waits.md)
 - [With a full record space, moving extents stay unconfirmed after a rebuild (open)](0.4-tcore-3-moving-extents-stay-unconfirmed.md)
@@ -166,6 +177,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [`key rotate` rotated three times on a slow machine](0.4-ci-hedged-key-rotation.md)
 - [`map reconcile` succeeds, but no volume opens](0.4-ttools-1-rebuilt-map-awaits-drained-servers.md)
 - [`status` did not report the loss of both disks of a short set (A28)](0.4-A28-lost-short-set-is-not-reported.md)
+- [`upgrade finish` overlooked a failed disk check](0.4-upgrade-finish-overlooks-failed-check.md)
 - [`volume show` kept the controllers busy after its callers had gone (overload-5)](0.4-overload-5-volume-show-outlives-callers.md)
 - [accept-salvage gave up the write logs of the other members (followup-2)](0.4-followup-2-acceptance-ignores-logs-of-peers.md)
 - [qemu-img crashed on a long chain of backups (backup-9)](0.4-backup-9-long-chain.md)
