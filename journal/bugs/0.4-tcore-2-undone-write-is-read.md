@@ -51,3 +51,7 @@ two of them as counterexamples for its two conditions.
 
 **Cost.** An undo needs a controller and one commit, unsettles the volume, and makes its other writes in progress start again. One tagged field. A member of release 0.4 ignores that field, so a write on two members gets `EIO` if such a member resolves it.
 In return, an overwrite after a snapshot gets `ENOSPC` instead of `EIO`, and so does a write beside a read of a later block.
+
+**Open (tfixa-1).** An independent tester (a model) stopped all controllers. In two runs, 6 and 3 of 24 writes had no reply after 40 s, where the first fix gave `ENOSPC` within 6 s. No answer was wrong.
+Only a controller can raise the generation, and the undo without that is the bug above. An `EIO` at once would reach the guest's file system, and its next read of the block would wait for the same barrier.
+So the write waits. `FullReplicaTest.UndoEndsWithoutControllers` has the expected failure, and checks the `ENOSPC` after the controllers' return.

@@ -9,6 +9,7 @@
 #include "protocol/range_messages.h"
 #include "protocol/snapshot_messages.h"
 #include "simulation/scripted_extent.h"
+#include "support/expected_failure.h"
 #include "tools/fsck/cluster_check.h"
 
 namespace evac::simulation::full_replica_test {
@@ -338,6 +339,21 @@ TEST_F(FullReplicaTest, RefusedWriteStaysOnceAReadHasReturnedIt) {
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex)), 2);
     co_await write.join();
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex)), 2);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, UndoEndsWithoutControllers) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_disks(client));
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    TaskScope write;
+    write.spawn(write_without_lease(client, *volume, kFittingBlockCount));
+    co_await sleep_for(15s);
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(write.is_empty()));
+    for (Machine& controller : cluster.get_controllers()) controller.start_process();
+    co_await write.join();
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_copies(client)), kReplicaCount * kFittingBlockCount);
     co_return {};
   });
 }
