@@ -9,6 +9,7 @@ The results show correctness, and are no benchmark. [The check of 0.4](release-0
 |---|---|
 | [A mirror got a tenth of its volume's limit](bugs/0.4-archive-10-backup-takes-half-of-limit.md) beside a busy writer, and fell behind. It was a regression since 0.4.0. | Fixed |
 | [A moderately slow hard disk stalls writes](bugs/0.4-moderately-slow-disk-stalls-writes.md) for 6 to 11 s, as in 0.4.0. | Open |
+| [A disk hosts rings before its addition is registered](bugs/0.4-seed-541000812-ring-on-unregistered-disk.md), so a crash then salvages its neighbors. | Open |
 | [Concurrent tests of one cluster image reached each other](bugs/0.4-ci-clones-of-an-image.md). | Fixed in the tests |
 | The test of a crashed 0.4.0 had usually finished its drain before the crash. | [Fixed](#data-of-earlier-releases) |
 | The package's manual linked to the journal and the sources, which it lacks. | The installation replaces those links by their paths, and `test_package.py` checks the rest. |
@@ -52,6 +53,39 @@ The others count as no pass:
 | Five of mixed releases before 0.4 | Those releases do not run beside this one. | `test_upgrade.py`, `test_cluster_images.py` |
 
 `offered_entry_hangs_servers` and `long_vector_exhausts_controller` count as passed, but send such frames too. They prove little, and the same table names their tests.
+
+## Seeds, Spin and planted bugs
+
+These results are **simulated**, and come from another model, which also changed the scenario. 4,000 seeds ran on 707e5747, 12,000 on 9a10c4d8 and 4,000 on b39b5fd6: 30 million requests in 22,000 CPU seconds.
+Each commit had its own seeds, from the number below, or from that plus one to four million. No run lost a write, gave a wrong answer, crashed or leaked space.
+
+| Seeds from | Count | A write exceeded 0.3 s | Failed |
+|---|---|---|---|
+| 40,000,000 | 8,000 | 9 | 1 |
+| 140,000,000: returning disks | 1,000 | 0 | 1 |
+| 260,000,000: size limits | 200 | 0 | 0 |
+| 540,000,000 and 640,000,000: write log | 5,200 | 44 | 4 |
+| 790,000,000 and 890,000,000: flash | 3,800 | 22 | 1 |
+| 1,040,000,000, 1,260,000,000, 1,540,000,000 and 1,790,000,000: long outages | 1,800 | 10 | 2 |
+
+| Seeds | Failure | State |
+|---|---|---|
+| 541000812 | No recovery: [a disk hosted rings before its addition was registered](bugs/0.4-seed-541000812-ring-on-unregistered-disk.md). | **Open**, and new |
+| 543000367, 544000331, 790000307 | Over 32 [write timeouts in a burst](bugs/journal-7-write-timeout-in-burst.md). Their traces were not read. | **Open** |
+| 541000739 | [`fsck` counted two copies](bugs/0.4-tclients-fsck-counts-two-copies.md) of a hole. | Fixed |
+| 40000818, 140000093 | The scenario's fill did not accept a documented `EIO`. | [Fixed in the scenario](tests-changed-with-the-fixes-of-0.4.md#races-between-controllers-and-a-saturated-host) |
+| 1261000003, 1261000007 | The initial snapshots used up the run's time. | The same |
+
+**Spin.** All 357 searches of `spec/check.sh` had their expected outcome on b39b5fd6. Those of `--deep` were not run.
+
+**Planted bugs.** All 315 ran on 707e5747, with [the faster method of 0.4](simulation-of-0.4.md#290-planted-bugs). Six were not detected, although no rule was missing from the product. Later fixes had hidden five, and the sixth failed only by an unrelated timeout.
+[Their tests or patterns were changed](tests-changed-with-the-fixes-of-0.4.md#races-between-controllers-and-a-saturated-host). On b39b5fd6, 78 of the then 318 ran, and all were detected: those six, the new and changed ones, and those with a directed test whose `.cc` file had changed.
+
+| Loss | Planted bug | First found by |
+|---|---|---|
+| snapshots-1 | `layer_change_repeats_unchanged_versions` | Seed 250000005 |
+| core-2 | `returning_disk_revives_discarded_write` | Seed 125000000 |
+| procedures-1 | `merged_holder_shares_set_with_outdated_members` | Case 32 of the seeded `SuccessiveRecoveryTest`, because `simulate` rebuilds no map |
 
 ## Data of earlier releases
 

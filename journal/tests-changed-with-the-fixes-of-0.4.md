@@ -176,6 +176,7 @@ in which that query depends on such reports: in `test_audit.py`, `test_bad_secto
 No further test compares the names of two snapshots that can be from one second.
 
 `tests/integration` ran at 707e5747 with four workers at idle priority, while the load was between 90 and 220 on 32 cores. `test_package.py` was omitted. Of 925 tests, one failed.
+In a second such run at 6ed2a3e3, none of 927 did.
 
 | Test | Change and reason | Weaker? |
 |---|---|---|
