@@ -48,10 +48,9 @@ class InterimFlashTest : public MapRecoveryTest, public testing::WithParamInterf
                          .extent_blocks = kExtentBlocks,
                          .write_log = WriteLogOptions{.uses_hard_disks = false},
                          .has_flash = true}) {}
-};
 
-TEST_P(InterimFlashTest, DisksThatAreBoundToItsRingOpenInTheNextRebuild) {
-  run_operator([&]() -> Task<Result<void>> {
+  /// Formats the flash devices while the map is lost, rebuilds it, and fills "scans" with 2.
+  Task<Result<void>> rebuild_with_interim_flash() {
     co_await sleep_for(kStartTime);
     stop_running_servers();
     for (DiskSlot& slot : cluster.get_slots()) {
@@ -64,9 +63,36 @@ TEST_P(InterimFlashTest, DisksThatAreBoundToItsRingOpenInTheNextRebuild) {
     EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
     co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await fill_volume("scans", 2, kExtentCount));
+    co_return {};
+  }
+};
 
+TEST_P(InterimFlashTest, DisksThatAreBoundToItsRingOpenInTheNextRebuild) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await rebuild_with_interim_flash());
     replace_map();
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}, 1min));
+    co_return co_await expect_value("scans", 2);
+  });
+}
+
+TEST_P(InterimFlashTest, RebuildGivesUpAnIdThatOnlyFlashDevicesHave) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await rebuild_with_interim_flash());
+    const Uuid interim_id = load_map().get_cluster()->interim_ids.at(0);
+    const auto delay_hard_disks = [&](Duration latency) {
+      for (DiskSlot& slot : cluster.get_slots()) {
+        if (!slot.path.ends_with("flash")) cluster.inject_faults(slot, {.latency = latency});
+      }
+    };
+    stop_running_servers();
+    delay_hard_disks(15s);
+    replace_map();
+    co_await start_servers(list_other_servers({}));
+    EXPECT_FALSE(co_await call_controller(ReconcileMapRequest{}, 5s));
+    EXPECT_EQ(load_map().get_cluster()->id, interim_id);
+    delay_hard_disks(0s);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}, 2min));
     co_return co_await expect_value("scans", 2);
   });
 }

@@ -1,5 +1,7 @@
 #include "controller/recovery/recovery_monitor.h"
 
+#include <ranges>
+
 #include "controller/recovery/unassigned_extents.h"
 #include "protocol/heartbeat_timing.h"
 
@@ -72,11 +74,13 @@ void RecoveryMonitor::update_census() {
       }
     }
   }
+  // No map can be rebuilt from flash devices, which hold no records.
+  const size_t data_disk_count =
+      std::ranges::count(waiting_disks_ | std::views::values, false, &WaitingDisk::is_log_device);
   // The disks of a map that has never had a volume hold no data, so their number proves nothing.
-  census_.is_map_foreign =
-      cluster.is_recovering
-          ? census_.foreign_disk_count > waiting_disks_.size()
-          : state.get_last_volume_id() == VolumeId::none && census_.foreign_disk_count > 0;
+  census_.is_map_foreign = cluster.is_recovering ? census_.foreign_disk_count > data_disk_count
+                                                 : state.get_last_volume_id() == VolumeId::none &&
+                                                       census_.foreign_disk_count > 0;
 }
 
 Result<void> RecoveryMonitor::verify_history(HistoryPosition position, Revision revision,
@@ -137,6 +141,7 @@ void RecoveryMonitor::record_waiting_disks(const RegisterDisksRequest& request) 
     WaitingDisk& waiting = waiting_disks_[{request.server, disk.path}];
     waiting.report_time = get_now();
     waiting.position = disk.position;
+    waiting.is_log_device = disk.is_log_device;
     const Uuid uuid = disk.uuid.value_or(Uuid());
     if (waiting.record.shard_instance == request.shard_instance && waiting.record.uuid == uuid) {
       continue;

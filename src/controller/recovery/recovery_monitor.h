@@ -17,6 +17,7 @@ class RecoveryMonitor {
     DiskRecord record;
     TimePoint report_time;
     HistoryPosition position;
+    bool is_log_device = false;
   };
 
   /// Sums over the recent reports of all shards.
