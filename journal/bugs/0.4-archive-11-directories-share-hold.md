@@ -22,5 +22,5 @@ A tester of the fixes (a model) found both on real processes.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| A job with a new directory each week was refused at the fifth. | Nothing released the holds of the former directories. | A fourth directory releases the hold of the oldest base, and warns. That leaves one for a mirror. The command does it, because the controller cannot tell a backup's hold from one that must stay. | `test_reader_certificate_backs_up_to_ever_new_directories` |
+| A job with a new directory each week was refused at the fifth. | Nothing released the holds of the former directories. | A fourth directory releases the hold of the oldest base, and warns. That leaves one for a mirror. If a concurrent backup takes that room, it repeats both steps. The command does it, because the controller cannot tell a backup's hold from one that must stay. | `test_reader_certificate_backs_up_to_ever_new_directories`, `test_backup_makes_room_again_after_another_has_taken_it` |
 | Beside controllers of 0.4, one backup in four failed. | An upgraded controller offered labels, and one of 0.4 was the first to answer the hold. | After that refusal, the command asks each controller in turn. Using the plain name instead could take a mirror's hold. | `SnapshotHolderTest` |

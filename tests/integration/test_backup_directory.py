@@ -1,6 +1,7 @@
 """The lock of a backup directory, the choice of a base, and the hold that keeps it."""
 
 import fcntl
+import os
 import subprocess
 import time
 from pathlib import Path
@@ -134,6 +135,27 @@ def test_full_backup_at_the_other_site_ends_the_chain(start_cluster, tmp_path):
         first.run("snapshot", "create", f"scans/{name}")
         backups.append(back_up(first, f"scans/{name}", directory))
     assert [backup["base_uuid"] for backup in backups] == [None, backups[0]["uuid"]]
+
+
+def test_backup_makes_room_again_after_another_has_taken_it(start_cluster, tmp_path):
+    cluster = start_cluster(tls=True, **SITE_OPTIONS)
+    cluster.create_volume("scans", MIB)
+    cluster.run("snapshot", "create", "scans/monday")
+    cluster.run("certificates", "issue", "reader", "vault", "--volume", "scans")
+    reader = Cluster(cluster.directory / "certificates" / "vault")
+    for hold in ("vault", *(f"backup-{index:08}@vault" for index in range(3))):
+        reader.run("snapshot", "hold", "scans/monday", hold)
+    # The full pipe stops the command at the warning between its release and its hold.
+    read_end, write_end = os.pipe()
+    os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
+    command = reader.make_command("backup", "create", "scans/monday", "--directory", tmp_path / "b")
+    with subprocess.Popen(command, stderr=write_end) as backup, open(read_end, "rb") as errors:
+        os.close(write_end)
+        wait_until(lambda: count_holds(reader, "scans") == [3], "the release")
+        reader.run("snapshot", "hold", "scans/monday", "backup-00000003@vault")
+        message = errors.read().lstrip(b"\0")
+    assert backup.returncode == 0, message
+    assert count_holds(reader, "scans") == [4]
 
 
 def test_release_of_an_absent_hold_fails(module_cluster):

@@ -77,6 +77,26 @@ Task<Result<void>> release_excess_holds(ControllerClient& controllers, const Fou
   co_return {};
 }
 
+/// Moves `hold` to the snapshot of `found`, and leaves it on `base`. Concurrent backups of the same
+/// certificate can take the room that this one has made.
+Task<Result<SnapshotHolder>> acquire_hold(ControllerClient& controllers, FoundSnapshot found,
+                                          std::string hold, Uuid base) {
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    EVAC_CO_TRY(co_await release_excess_holds(controllers, found, hold));
+    SnapshotHolder holder(controllers, found.volume, hold);
+    const Result<void> result = co_await holder.hold_only(found.snapshot.uuid, base);
+    if (result) co_return holder;
+    if (result.error().code != ErrorCode::permission_denied ||
+        attempt_count == kRestrictedHoldNamesPerVolume) {
+      co_return std::unexpected(result.error());
+    }
+    const auto listing =
+        EVAC_CO_TRY(co_await controllers.call(ListSnapshotsRequest{found.volume.name}));
+    if (listing.volumes.at(0).id != found.volume.id) co_return std::unexpected(result.error());
+    found.volume = listing.volumes.at(0);
+  }
+}
+
 /// Other commands can wait with holds of the same name, so those stay unless the certificate has
 /// its maximum, as after an interrupted backup.
 Result<void> hold_waiting_snapshot(ClusterSession& session, const FoundSnapshot& found,
@@ -126,10 +146,9 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
   std::optional<Uuid> base_uuid;
   uint64_t copied_bytes = 0;
   EVAC_TRY(session.run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await release_excess_holds(client.get_controllers(), found, hold));
-    SnapshotHolder holder(client.get_controllers(), found.volume, hold);
     const Uuid held_base = later_uuid.value_or(base.uuid.value_or(uuid));
-    EVAC_CO_TRY(co_await holder.hold_only(uuid, held_base));
+    SnapshotHolder holder =
+        EVAC_CO_TRY(co_await acquire_hold(client.get_controllers(), found, hold, held_base));
     const std::optional<BackupManifest> existing =
         options.is_full ? std::nullopt : co_await find_intact_backup(path);
     if (existing) {
