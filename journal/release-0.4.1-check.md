@@ -98,7 +98,7 @@ No process compares release numbers. Only the format versions decide, and they s
 
 ## Commands of the README, and the package
 
-In a fresh clone of 93659eb5, on a machine that had the Debian packages and a compiler cache, `./demo.sh`, `./test.sh` (431 s) and `./package.sh` passed.
+In a fresh clone of 93659eb5, on a machine that had the Debian packages and a compiler cache, `./demo.sh`, `./test.sh` (431 s) and `./package.sh` passed. The first and the last passed again on 0485e8ed.
 Unpacked outside the checkout, and with an empty environment, the package's `evac-demo` drained a disk under load and verified every block. Its systemd units were checked, but not started.
 
 ## The web page and the manual
