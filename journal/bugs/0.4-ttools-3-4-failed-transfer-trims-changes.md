@@ -13,7 +13,7 @@ The trims covered more blocks than had ever fitted: those of each attempt, and i
 That costs no space, because the base retains those blocks anyway. Blocks that a failed pull has written do free space, so they are zeroed earlier, but only if they are at least as many as the missing ones.
 Deferring alone was not enough: the next snapshot's trims freed the blocks of the failed pull, and its data took their space.
 
-**Cost.** A pull lists its runs of zeros in memory, at 24 bytes each. Missing blocks count as data also if they turn out to be zeros, so a pull into a full cluster can fail that would just fit.
+**Cost.** A pull lists its runs of zeros in memory, at 24 bytes each. A pull that can free some blocks, but not enough, [reads the missing ones](0.4-final-tfixb-2-3-full-secondary-and-its-backups.md) once more.
 
 **What remains.** Another volume can take the freed space: the next member of a group, which `zeroing_pull_blocks_promotion.py` shows, or any volume if the source is lost during the zeroing.
 Freeing nothing before the whole group fits would need its members' plans in advance, and would leave the second case. Only a revert that drops a layer avoids both.

@@ -110,12 +110,19 @@ Task<Result<ChangedRanges>> list_target_changes(const TransferTarget& target, Uu
                             target.kept_ranges);
 }
 
-/// Returns the size of the data in `ranges` that `target` has not written since `base`.
-Task<Result<uint64_t>> count_missing_bytes(const TransferTarget& target, Uuid base,
-                                           const ChangedRanges& ranges) {
+/// Returns whether `room_bytes` can hold the data that `source` has in `ranges`, apart from what
+/// `target` has written since `base`.
+Task<Result<bool>> can_hold_missing_data(Volume& source, const TransferTarget& target, Uuid base,
+                                         const ChangedRanges& ranges, uint64_t room_bytes) {
   ChangedRanges written = EVAC_CO_TRY(co_await list_target_changes(target, base));
   std::erase_if(written, std::mem_fn(&ChangedRange::is_zero));
-  co_return count_data_bytes(subtract_ranges(ranges, written));
+  const ChangedRanges missing = subtract_ranges(ranges, written);
+  if (count_data_bytes(missing) <= room_bytes) co_return true;
+  if (room_bytes == 0) co_return false;
+  // Written zeros are listed as data, but take no space.
+  const ChangedRanges zeros = EVAC_CO_TRY(
+      co_await copy_blocks(source, *target.volume, missing, nullptr, CopiedBlocks::none));
+  co_return count_data_bytes(subtract_ranges(missing, zeros)) <= room_bytes;
 }
 
 /// Returns the ranges that an accepted loss has made unreadable in `snapshot`.
@@ -240,11 +247,11 @@ Task<Result<void>> copy_changes(VolumeClient& client, Volume& source,
         source, *target.volume, merge_changed_ranges({}, target_changes, source.get_size()),
         nullptr, CopiedBlocks::none));
     if (defers_zeros) {
-      const uint64_t missing_bytes =
-          EVAC_CO_TRY(co_await count_missing_bytes(target, base, ranges));
       uint64_t freeable_bytes = 0;
       for (const ChangedRange& range : freeable) freeable_bytes += range.length;
-      if (freeable_bytes < missing_bytes) co_return std::unexpected(deferred_zeros.error());
+      const bool fits =
+          EVAC_CO_TRY(co_await can_hold_missing_data(source, target, base, ranges, freeable_bytes));
+      if (!fits) co_return std::unexpected(deferred_zeros.error());
     }
     EVAC_CO_TRY(co_await copy_ranges(source, *target.volume, freeable));
     deferred_zeros = co_await copy_blocks(source, *target.volume, ranges, progress, copied_blocks);

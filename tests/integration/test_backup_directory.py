@@ -9,7 +9,7 @@ from pathlib import Path
 from harness.cluster import MIB, Cluster
 from harness.polling import wait_until
 from harness.programs import COMMAND_TIMEOUT
-from mirror_sites import SITE_OPTIONS, start_mirror
+from mirror_sites import SITE_OPTIONS, start_mirror, wait_for_pull
 from snapshot_data import get_error
 from test_backup import back_up, create_history
 from volume_data import assert_contents, create_filled_volume
@@ -115,6 +115,24 @@ def test_full_backup_of_another_volume_of_the_same_name_ends_no_chain(module_clu
     create_history(module_cluster, "twin")
     back_up(module_cluster, "twin/s0", tmp_path)
     assert back_up(module_cluster, "first-twin/s1", tmp_path)["base_uuid"] == first["uuid"]
+
+
+def test_full_backup_on_the_secondary_ends_the_chain_of_the_primary(start_cluster, tmp_path):
+    first, second = start_cluster(**SITE_OPTIONS), start_cluster(**SITE_OPTIONS)
+    directory = tmp_path / "backups"
+    create_filled_volume(first, "scans", MIB)
+    start_mirror(first, second, "scans", "saturday")
+    back_up(first, "scans/saturday", directory)
+    first.run("snapshot", "create", "scans/sunday")
+    wait_for_pull(second, "scans", "sunday")
+    back_up(second, "scans/sunday", directory, "--full")
+    first.run("snapshot", "create", "scans/monday")
+    wait_for_pull(second, "scans", "monday")
+    wait_until(lambda: not any(row["holds"] for row in first.run_json("snapshot", "list")
+                               if row["name"] == "sunday"), "the release of the mirror's hold")
+    first.run("snapshot", "delete", "scans/sunday")
+    wait_until(lambda: "sunday" not in first.run("snapshot", "list").stdout, "the deletion")
+    assert back_up(first, "scans/monday", directory)["base_uuid"] is None
 
 
 def test_full_backup_at_the_other_site_ends_the_chain(start_cluster, tmp_path):

@@ -272,6 +272,28 @@ def test_secondary_is_promoted_after_a_zeroing_pull_that_does_not_fit(
     assert_contents(second.connect("scans"), contents)
 
 
+def test_full_secondary_recovers_once_the_source_has_written_zeros(start_cluster):
+    first, second = start_cluster(**SITE_OPTIONS, disk_size="512MiB"), start_cluster(**SITE_OPTIONS)
+    first.create_volume("scans", 192 * MIB)
+    start_mirror(first, second, "scans", "empty")
+
+    def overwrite_volume(name, make_chunk):
+        handle = first.connect("scans")
+        for offset in range(0, 192 * MIB, MIB):
+            handle.pwrite(make_chunk(MIB), offset)
+        handle.pwrite(name.encode().ljust(MIB), 191 * MIB)
+        handle.shutdown()
+        wait_for_release(first, "scans")
+        first.run("snapshot", "create", f"scans/{name}")
+
+    overwrite_volume("large", os.urandom)
+    wait_until(lambda: "full" in str(get_mirror(second, "scans")["last_error"]), "a failed pull")
+    overwrite_volume("zeros", bytes)
+    wait_for_pull(second, "scans", "zeros")
+    second.run("mirror", "promote", "scans", "--force")
+    assert_contents(second.connect("scans"), bytes(191 * MIB) + b"zeros".ljust(MIB))
+
+
 def test_group_is_promoted_after_a_pull_has_zeroed_one_volume_and_failed_at_the_next(start_cluster):
     first, second = start_cluster(**SITE_OPTIONS, disk_size="256MiB"), start_cluster(**SITE_OPTIONS)
     contents = {name: create_filled_volume(first, name, size * MIB)

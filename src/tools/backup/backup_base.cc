@@ -21,7 +21,7 @@ Result<std::vector<BackupManifest>> list_full_backups(const std::filesystem::pat
 }  // namespace
 
 bool may_belong_to_mirror(const BackupManifest& backup, const VolumeRecord& volume) {
-  return !volume.mirror.target.empty() && backup.volume == volume.name;
+  return (backup.has_mirror_role || !volume.mirror.target.empty()) && backup.volume == volume.name;
 }
 
 Result<uint64_t> find_chain_generation(const std::filesystem::path& directory,

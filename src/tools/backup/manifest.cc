@@ -40,6 +40,7 @@ Result<BackupManifest> convert_manifest(const nlohmann::json& document) {
   if (const auto generation = document.find("chain_generation"); generation != document.end()) {
     manifest.chain_generation = generation->get<uint64_t>();
   }
+  manifest.has_mirror_role = document.value("has_mirror_role", false);
   for (const nlohmann::json& checksum : document.at("xxh3")) {
     // A malformed checksum stays 0, which no chunk has.
     const auto& text = checksum.get_ref<const std::string&>();
@@ -100,6 +101,7 @@ Result<void> store_pending_manifest(const std::filesystem::path& backup_path,
   if (manifest.base_uuid) document["base_uuid"] = fmt::format("{}", *manifest.base_uuid);
   document["volume_creation_id"] = fmt::format("{}", manifest.volume_creation_id);
   if (manifest.chain_generation) document["chain_generation"] = *manifest.chain_generation;
+  if (manifest.has_mirror_role) document["has_mirror_role"] = true;
   for (const uint64_t checksum : manifest.checksums) {
     document["xxh3"].push_back(fmt::format("{:016x}", checksum));
   }

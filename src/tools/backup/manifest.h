@@ -29,6 +29,8 @@ struct BackupManifest {
   /// Of a full backup: each `--full` raises it within its directory, whatever the order of the
   /// snapshots. Absent up to release 0.4.
   std::optional<uint64_t> chain_generation;
+  /// The volume has had a role in a mirror. A source does not know that it is pulled from.
+  bool has_mirror_role = false;
 };
 
 std::string make_backup_name(Uuid uuid);

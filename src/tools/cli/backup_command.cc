@@ -182,7 +182,8 @@ Result<void> create_backup(Invocation& invocation, ClusterSession& session,
                                          0,
                                          {},
                                          found.volume.creation_id,
-                                         chain_generation},
+                                         chain_generation,
+                                         !found.volume.mirror.target.empty()},
                                         make_progress_printer("Backing up " + found.get_path())));
     }
     const Uuid next_base = EVAC_CO_TRY(choose_base(later_snapshots)).uuid.value_or(uuid);
