@@ -14,6 +14,29 @@ The results show correctness, and are no benchmark. [The check of 0.4](release-0
 | The test of a crashed 0.4.0 had usually finished its drain before the crash. | [Fixed](#data-of-earlier-releases) |
 | The package's manual linked to the journal and the sources, which it lacks. | The installation replaces those links by their paths, and `test_package.py` checks the rest. |
 
+Three further testers (models) took the core, the connectors and the operator's tools, and two more took the fixes of their finds. They reported 18 bugs, of which five were regressions of the latest fixes.
+
+| Find | State |
+|---|---|
+| An NVMe target on Linux 6.12 lost acknowledged writes after a pause and a restart of its attachment. | Fixed, apart from [rarer cases](../docs/known-issues.md#lost-data) |
+| A mirrored group returned to an old snapshot, or a forced promotion mixed instants or omitted a member (four finds). | Fixed |
+| A backup continued a chain that the other site had ended (two). | Fixed |
+| A rotation destroyed the map's key after an abandoned upgrade. | Fixed |
+| A second rebuild of the map never ended (two). | Fixed, apart from one case that is known from reading |
+| A full secondary never recovered, a pull read all holes, and a reader's parallel backup or export failed (four). | Fixed |
+| A gateway that had missed a shared volume's fence refused later writers. | Fixed |
+| A refused token writes again from its former address. | Open |
+| Without controllers, a partly refused write waits. | Open; the cost of a fix |
+| A deleted member of a group keeps its mirror's hold (seen once). | Open |
+
+## Recorded histories
+
+On 707e5747, the tester of the core recorded 99 runs with 4.45 million requests, 2,066 faults of the cluster, 2,236 of clients, 288,165 cutovers, 3,194 snapshots and 1,113 migrations.
+Nodes were killed, paused, cut off, and restarted with old or empty disks, during drains. No write was lost, no read was wrong, and `min_copies` never fell below 2 during a single fault.
+
+The checker of linearizability judged 20 planted histories correctly, and reported over 200 blocks after a rollback of all servers. The checkers of power cuts, snapshots and drains are earlier testers', and were not tested again.
+The record covers the promises about data, sessions, snapshots, logs and full clusters. It omits those about placement, speed, scale, monitoring and access. The other testers' loads covered attachments, transfers and upgrades, in part.
+
 ## The testers' scripts
 
 These scripts are not part of the repository. Each starts real processes, and shows one bug of 0.2, 0.3 or 0.4.0. They ran on 707e5747.

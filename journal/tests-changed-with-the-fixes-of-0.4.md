@@ -201,6 +201,23 @@ In a second such run at 6ed2a3e3, none of 927 did.
   - In `WriteOfWhichOnlyAPartIsRefusedHasAnUnknownOutcome`, no part had reached three members, so all are now discarded and refused. Some parts are now acknowledged before the fence, and the assertion is unchanged.
   - `FencedDiscardOfHolesIsRefusedWhenOnlyALateMemberKnowsTheFence` expected an unknown outcome for a trim on two members, and now expects its refusal.
 - With the [fix of tfix-8](bugs/0.4-tfix-8-proxied-write-takes-volume.md), the expected failure `RunningWriterTest.ProxiedFirstWrite*` must pass. In `OnlyTheLatestConnectionOfATokenActivatesAgain`, the reader now closes before the guest is granted, and the guest must be superseded until then.
-- `UnavailableExtentTest` replaces `unavailable_extent_blocks_connection.py`, which passes. `firewall_defeats_connection_reset.py` is now in `fixed_bugs.txt`, also runs with IPv6, and checks that the gateway drops its capability.
+- `unavailable_extent_blocks_connection.py` passes, and is now in `fixed_bugs.txt`. `firewall_defeats_connection_reset.py` is now in `fixed_bugs.txt`, also runs with IPv6, and checks that the gateway drops its capability.
   Its set-up failed once under load, because the gateway had no unread request. It now waits for the record of the connection, and for the stop of every thread, instead of sleeping.
 - The setup of `InterimDiskTest.DisksFormattedWithoutAMapTakePartInTheNextRebuild` moved into its fixture unchanged, so that the test of [slowly opening disks](bugs/0.4-final-ttools-5-second-rebuild-never-ends.md) shares it.
+
+## Review of the changes since 707e5747
+
+A model that had written none of them read these changes, and ran nothing. It judged the others as strict as before, or stricter.
+
+| Test | Verdict | Remark |
+|---|---|---|
+| `StaysOnceAHolderHasServedIt` | Weaker in part | Served versions are no longer tracked. The replacement lacks the variant with a restart, and the count of copies. |
+| `ReadDuringAnUndo*` | Weaker | The withholding was deleted, and the real read remains. |
+| `test_maintenance_keeps_a_majority_of_etcd` | Weaker | The reason is plausible, but unproven. It waits up to 90 s for each target, and its two checks for no hazard now repeat too. |
+| The simulation's fill | Weaker | That `EIO` is documented, and must say that the disk is full. |
+| The timeout of runs with size limits | Slightly weaker | The addition matches the scripted waits, but also prolongs the bound of the fill and the verification. |
+| `test_guide_recovers_from_ransomware*` | Stricter, with one weakening | After a kill, every command may now fail with "already exists". |
+| `unavailable_extent_blocks_connection.py` | Was deleted | Its replacement had no real processes, so the script was restored. |
+| Accepted losses in the simulation | Stricter overall | The exemption covers only formerly untested cases, but applies even if the acceptance fails. |
+| The planted bugs `one_full_member_rejects_write` and `proposal_ignores_second_answers` | As strict | The first names another test, and the second's pattern follows the code. |
+| Spin's `visibility`, and `test_systemd_accepts_the_units` | Stricter | Two more counterexamples; the gateway's unit |
