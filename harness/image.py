@@ -155,7 +155,9 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
         cluster.run_json(
             "bench", mode="prefill", scatter=True, quiet=True, volume_count=volume_count,
             ranges=write_ranges(cluster.directory / f"{name}.json", ranges),
-            queue_depth=32, request_size=STRIPE_UNIT if name == "flagged" else BLOCK_SIZE,
+            # A deep queue on a few disks makes clients replace them as slow members.
+            queue_depth=2 if name == "flagged" else 16,
+            request_size=STRIPE_UNIT if name == "flagged" else BLOCK_SIZE,
         )
     moved_count = sum(
         not flagged_ids.intersection(before["disks"]).issubset(after["disks"])

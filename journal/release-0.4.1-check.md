@@ -34,6 +34,9 @@ Three further testers (models) took the core, the connectors and the operator's 
 On 707e5747, the tester of the core recorded 99 runs with 4.45 million requests, 2,066 faults of the cluster, 2,236 of clients, 288,165 cutovers, 3,194 snapshots and 1,113 migrations.
 Nodes were killed, paused, cut off, and restarted with old or empty disks, during drains. No write was lost, no read was wrong, and `min_copies` never fell below 2 during a single fault.
 
+Another tester repeated 40 of those runs on the final code (3076c40c), with other seeds: 1.63 million requests, 648 faults of the cluster, 633 of clients and 210,666 cutovers. Again no write was lost, and no read was wrong.
+One run's script did not expect the refusal that its fix introduced, and passed once it did. That tester also found [two more bugs](bugs/0.4-final-tfinal-1-2-open-finds.md), which are open.
+
 The checker of linearizability judged 20 planted histories correctly, and reported over 200 blocks after a rollback of all servers. The checkers of power cuts, snapshots and drains are earlier testers', and were not tested again.
 The record covers the promises about data, sessions, snapshots, logs and full clusters. It omits those about placement, speed, scale, monitoring and access. The other testers' loads covered attachments, transfers and upgrades, in part.
 

@@ -25,7 +25,7 @@ then restored them. All figures are simulated. "Other histories" are runs with a
 | A33: copies of a snapshot | Restored | An exempt or closed disk counts only if it has held the contents. |
 | A34: the ring of an interrupted opening | Restored | The scenario opens a copy of the image that the interrupted opening found, and records its bindings. |
 | A35: a burst of 24 writes | Expected failure | 37 service times against 30, in 25 rounds. The former single round [failed for half of the seeds](disk-format-4.md#tests-that-depended-on-one-random-sequence). Reads yield for only 24, and another test bounds their wait. |
-| A37: the storm's fill | Restored | Its queue depth is 32 again. On a saturated host, no extent left a flagged disk in one measured fill each of 30 disks (8 GiB flagged), 120 disks (64 GiB) and 30 `nearline` disks. Release 0.4 passed the first too, so the cause is still not traced, and the default of 1 TiB was not run. [Aged disks](../docs/reference/performance.md#aged-disks) are the storm after spilling. |
+| A37: the storm's fill | Open | A queue depth of 32 was restored, and passed three smaller fills. But in two of three fills of 120 disks (96 GiB flagged) on an idle host, six and eight extents left the flagged disks, which ends the benchmark. That is probably the [known eviction by deep queues](../docs/known-issues.md#stalls), so the depth is 2 again. [Aged disks](../docs/reference/performance.md#aged-disks) are the storm after spilling. |
 | A38: two spill tests | Restored, and an expected failure | All blocks are compared again. The direct write takes 476 ms against 300: its data is written after 4 ms, and its commit then yields to 33 writes of the urgent round. |
 | A39: quiet volumes beside a saturating one | Expected failure | The write p99 goes from 38 ms to 62 and 69, against a limit of 1.5 times. The limit of 2 stays beside it. |
 | A40: overtaking, and the age of failed writes | Equally strict | The median of nine runs has the limits of the median of five, and an expected failure checks every run. 210 ms follows from the link's rate. |

@@ -61,6 +61,7 @@ Each record has a bug's symptom, cause, fix and test. A file name starts with th
 - [A reader disconnected a guest, or invalidated printed options (connectors-7, connectors-8)](0.4-connectors-7-8-reader-changes-other-sessions.md)
 - [A rebuild merged the copies of former members (procedures-3, procedures-4, J7, J8)](0.4-procedures-3-missing-entry-counts-as-membership.md)
 - [A rebuild never ended if devices had been formatted during an earlier loss of the map](0.4-final-ttools-5-second-rebuild-never-ends.md)
+- [Empty disks block a second rebuild, and concurrent backups block a mirror](0.4-final-tfinal-1-2-open-finds.md)
 - [A full secondary never recovered, and its full backup ended no chain](0.4-final-tfixb-2-3-full-secondary-and-its-backups.md)
 - [A rebuild never ended under an id that only flash devices had](0.4-final-tfixb-6-flash-id-blocks-rebuild.md)
 - [A rebuild took the writes of one history for outdated](0.4-J6-floor-of-other-history-erases-blocks.md)
