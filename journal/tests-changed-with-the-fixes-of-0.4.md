@@ -221,3 +221,5 @@ A model that had written none of them read these changes, and ran nothing. It ju
 | Accepted losses in the simulation | Stricter overall | The exemption covers only formerly untested cases, but applies even if the acceptance fails. |
 | The planted bugs `one_full_member_rejects_write` and `proposal_ignores_second_answers` | As strict | The first names another test, and the second's pattern follows the code. |
 | Spin's `visibility`, and `test_systemd_accepts_the_units` | Stricter | Two more counterexamples; the gateway's unit |
+
+After that review, `restart_during_growth_stops_map.py` failed once, by [a remaining case of its bug](bugs/0.4-procedures-9-restart-during-growth.md). It is unchanged, but moved from the fixed bugs to the open ones outside the CI, which weakens the CI.

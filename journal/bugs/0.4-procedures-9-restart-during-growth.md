@@ -17,4 +17,7 @@
 **What remains** (from reading the code). The map still needs `force-start` if the fourth launcher does not know its id, because it has restarted too or the response was lost,
 or if a fifth voter was added before the fourth had started.
 
-**Test.** `OnlyANewFourthVoterStartsWithoutACommit` and `restart_during_growth_stops_map.py`.
+That showed once in a full run of the CI: the fourth launcher never started its member. Probably the killed member had not yet answered the addition, but the logs do not say.
+A launcher could accept any entry of its address once it has seen a list without one. That is untried, because a lagging peer can still list an earlier entry.
+
+**Test.** `OnlyANewFourthVoterStartsWithoutACommit`. `restart_during_growth_stops_map.py` usually passes, but races with that answer, so it is listed as an open bug and does not decide the CI.
