@@ -24,3 +24,5 @@ write latency of shared volumes.
 The same storm, **measured** in three alternating runs at a735c0e8: 13.9 MB/s (13.2 to 14.0), against 13.2 (12.8 to 13.6) for 5fb9a57c.
 The read ratio is 1.15 to 1.16 against 1.07 to 1.15, and the write ratio 1.14 to 1.26 against 1.07 to 1.15, with a write p99 in the drain of 49 to 50 ms against 48 to 51.
 At f942f99b, after the fixes of space, moves, ownership and access, it was 14.6 (13.9 to 14.7) against 14.1 (13.2 to 14.1). The write p99 in the drain was 48 to 50 ms against 49 to 52.
+
+At 7e70d6ae, which is release 0.4.1, it was 14.3 (13.2 to 14.3) against 13.3 (11.8 to 14.0), and the write p99 47 to 50 ms against 50 to 52.

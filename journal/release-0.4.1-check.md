@@ -48,7 +48,7 @@ These scripts are not part of the repository. Each starts real processes, and sh
 |---|---|---|---|---|
 | Order of writes, discarded writes, write logs, crashes, rebuilds | 47 | 46 | 0 | 1 |
 | Space, moves, ownership, operations | 84 | 81 | 3 | 0 |
-| Overload and scale | 7 | 2 | 0 | 5 |
+| Overload and scale; those of overload on 7e70d6ae and an idle host | 7 | 7 | 0 | 0 |
 | Release 0.3 | 17 | 15 | 0 | 2 |
 | Release 0.2 | 204 | 171 | 2 | 31 |
 
@@ -70,7 +70,6 @@ The others count as no pass:
 
 | Scripts | Why | The project's test of the fault |
 |---|---|---|
-| Five of overload | Their cluster did not serve its load before the fault. They need six idle cores, and three did no better in a second attempt. | `ControllerOverloadTest`, `stalling_server_test.cc` |
 | `snapshot_records_block_server_start` | Its disks of 64 MiB cannot record 12,800 volumes, so a creation now fails. With 16 GiB, the fifth of 19 snapshots was refused for record space. | `LargeRecordTest` |
 | `refused_write_survives_on_salvaged_disk` | Its set-up fails, as it did in 0.4.0. | `DiscardedWriteTest.WriteOnlyOnASalvagedDiskIsDiscardedByABallot` |
 | `emulated_drives replug` | It drains a disk that has no target of its class. | `test_zoned_drive_is_refused_and_replugged_drive_returns` |
